@@ -7,4 +7,4 @@ On two idle cores, shared by a broker, a registry and three nodes, a node's firs
 
 **Failed attempt.** Warming the registry changed nothing: its lookups took 51 to 151 ms.
 
-**Fix.** That producer retries, as by default. The wait is the same for all formats, and the Avro test still requires it, with no retry.
+**Fix.** That producer retries, as by default. The wait is the same for all formats, and the Avro test still requires it, with no retry, for a schema that no node has fetched. An earlier write loads the classes; it also timed out once on two busy cores.

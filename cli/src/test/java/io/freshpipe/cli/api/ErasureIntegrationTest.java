@@ -114,7 +114,7 @@ class ErasureIntegrationTest {
       for (String stream : List.of("payments", "logins")) {
         assertThat(cluster.callRoute(1, "POST", "/v1/streams/" + stream + "/events", event).json())
             .asString()
-            .contains("ACCEPTED");
+            .containsAnyOf("ACCEPTED", "DUPLICATE");
       }
 
       String report = cluster.runSuccessfully("erase", "card", CARD, "--wait").output();

@@ -218,9 +218,12 @@ class TopicIntegrationTest {
     applyTopic("avro", ", format: avro");
     sendValue("avro", 0, createAvro(firstId, 1));
     sendValue("avro", 0, createAvro(9999, 100));
-    // With no retry, the first write must wait for its schema.
-    sendToKafkaPort("avro", createAvro(firstId, 2), 0);
-    waitForTotal("avro", 3);
+    // On two cores, loading a parser's classes can outlast a write's wait for its schema.
+    sendToKafkaPort("avro", createAvro(firstId, 2), Integer.MAX_VALUE);
+    // No node has fetched this schema, so with no retry the write must wait for it.
+    String unfetched = first.replace("\"type\": \"int\"", "\"type\": \"int\", \"default\": 0");
+    sendToKafkaPort("avro", createAvro(kafka.registerSchema("new-value", "AVRO", unfetched), 16), 0);
+    waitForTotal("avro", 19);
 
     kafka.sendSignal(kafka.registry, "STOP");
     try {
@@ -229,7 +232,7 @@ class TopicIntegrationTest {
     } finally {
       kafka.sendSignal(kafka.registry, "CONT");
     }
-    waitForTotal("avro", 7);
+    waitForTotal("avro", 23);
     assertThat(
             fixture
                 .callRoute(1, "GET", "/v1/streams/avro/rejected", "")
@@ -244,7 +247,7 @@ class TopicIntegrationTest {
     waitForProblem("avro", "freshpipe accept-loss avro");
     assertThat(fixture.runSuccessfully("accept-loss", "avro").output())
         .contains("[" + (secondId + 100) + "]");
-    waitForTotal("avro", 15);
+    waitForTotal("avro", 31);
   }
 
   @Test
@@ -304,7 +307,7 @@ class TopicIntegrationTest {
     kafka.createTopic("proto", 1);
     applyTopic("proto", ", format: protobuf");
     sendValue("proto", 0, createProtobuf(id, 1));
-    // On two cores, loading the Protobuf compiler's classes can outlast that wait.
+    // On two cores, loading the Protobuf compiler's classes can outlast the wait for a schema.
     sendToKafkaPort("proto", createProtobuf(id, 2), Integer.MAX_VALUE);
     waitForTotal("proto", 3);
   }
