@@ -18,7 +18,7 @@ Other entities' rows have no ids, so `first`, `last` and `last_n` replace the ke
 | Ask the event's other partitions before the append | It is exact. It needs a request between leaders on the write path, and a hash of every key of every record for minutes after each erasure. Not built. |
 | Delay the duplicate's acknowledgment until the filter has the id | Acknowledgments are in order, so the partition's other writes would wait for the metadata. |
 
-**What remains.** The retry counts as a later event until the leader's next report has reached the catalog, which takes under 1 s in the simulator (`ErasureLimitsTest#retryOfAPartialWriteDoesNotCountForAnInstant`, an expected failure).
+**What remains.** The retry counts as a later event until the leader's next report has reached the catalog, which takes under 1 s in the simulator (`ErasureLimitsTest#retryOfAPartialWriteDoesNotCountForAnInstant` and `#retryOfAPartialWriteShowsNoKeyUnderAnotherEntityForAnInstant`, expected failures).
 It counts until the batch if that leader fails first, or never gets the retry. The same holds if only another entity had the copy, and that copy itself arrived after the erasure.
 
 **Cost.** The collection reads and hashes those fields, for the records since the batch's first erasure. While an erasure is pending, a duplicate of an earlier event costs one hash for each key, and a retry of an erased one a metadata write. The report needs feature level 4, and adds `maxRetryTimeMillis` to the metadata.

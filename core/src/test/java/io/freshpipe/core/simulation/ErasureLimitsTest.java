@@ -73,6 +73,26 @@ class ErasureLimitsTest {
 
   @Test
   @ExpectedToFail(
+      value = "The merchant's partition learns of the earlier copy only through the metadata",
+      withExceptions = LimitError.class)
+  void retryOfAPartialWriteShowsNoKeyUnderAnotherEntityForAnInstant() {
+    cluster.postponeBatches();
+    RoutingCore core = cluster.client.getCore();
+    List<EncodedEvent> part =
+        List.of(core.getEncoder().encode("payments", createPayment()).selectEntity("card"));
+    cluster.client.runOnLoop(() -> core.write(part, WriteOptions.DEFAULT, _ -> {}));
+    cluster.runSeconds(1);
+    assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(10L);
+    cluster.eraseKey("card", CARD, false);
+    cluster.runSeconds(2);
+    cluster.test.writeEvents(cluster.client, "payments", List.of(createPayment()));
+    Object lastCard = cluster.readFeature("merchants", "7", "last_card");
+    failIfLimitExists(CARD.equals(lastCard));
+    assertThat(lastCard).asString().startsWith("erased-");
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "Only a value that has the whole key is masked",
       withExceptions = LimitError.class)
   void partOfTheKeyIsMaskedBeforeTheBatch() {

@@ -104,8 +104,16 @@ final class SimulatedClock implements NodeClock {
     stoppedNanos = timeline.getNowNanos();
   }
 
-  long getSuspendedNanos() {
-    return suspendedNanos;
+  /** Returns the true age of an instant whose age by the monotonic clock is {@code ageNanos}. */
+  long computeTrueAgeNanos(long ageNanos) {
+    long trueAgeNanos = ageNanos;
+    for (Suspension suspension : suspensions.reversed()) {
+      long endNanos = suspension.startNanos() + suspension.durationNanos();
+      if (timeline.getNowNanos() - trueAgeNanos <= endNanos) {
+        trueAgeNanos += suspension.durationNanos();
+      }
+    }
+    return trueAgeNanos;
   }
 
   /** Makes the monotonic clock omit the time since {@code startNanos}, as a suspended VM does. */

@@ -176,8 +176,8 @@ final class TransferWorkload {
           SimulatedProcess process = cluster.findProcess(nodeId);
           // The duty cycle that answers can also be the first to apply an erasure.
           cluster.getObserver().observeMetadata(process);
-          // A client adds the node's last suspensions to the bound.
-          long boundNanos = context.boundNanos() + process.getClock().getSuspendedNanos();
+          // A client's bound also covers the node's suspensions since the proof.
+          long boundNanos = process.getClock().computeTrueAgeNanos(context.boundNanos());
           history.checkAnswer(
               new TransferHistory.Answer(
                   read.view(), read.key(), features, sentNanos - boundNanos, nodeId));
