@@ -37,3 +37,5 @@ A retry with a new time and another first key counts twice. Only the added key's
 An old copy's log append time is rounded up to the end of the last window, so the leader cannot tell an old retry from a reused id. A fix needs exact times in copies, a history lookup by id alone for each of them, and the merge above.
 
 `RekeyLimitsTest` has expected failures for this, the changed value and the ties.
+
+A review (a model) found that the erased event is unavoidable. The changed resend holds only for resends that have already been answered, and the ties only within the leaders' clock difference; both have a fix otherwise.

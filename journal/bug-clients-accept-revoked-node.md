@@ -35,3 +35,5 @@ So the client needs new information from the operator, which is the new `ca.pem`
 With BoringSSL, the refusal first read `General OpenSslEngine problem`, as an independent tester (a model) saw. It now has the cause's message.
 
 **Tests.** `RevokedCertificateTest`, `TlsClusterTest`, and Python's `test_tls.py`.
+
+A review (a model) found that the proof holds for clients that must work with a lone node or cannot change: commands, `curl` and Kafka producers. A Java or Python scorer could require a peer's signature on a nonce before it sends its token, and would lose a lone node's stale answers.

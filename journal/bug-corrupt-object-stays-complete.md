@@ -14,3 +14,5 @@
 So no rule shows all corruption at once. Making `backup list` do that read would narrow the gap only by taking as long as a download of every backup, and a restore compares the checksums anyway, so it never serves a corrupt byte.
 
 **Tests.** `StoredDataLimitsTest#backupWithACorruptSegmentIsListedAsDamagedAtOnce` is expected to fail. `BackupRepairTest#leaderFindsACorruptObjectThatNoReplicaReads`, `#corruptMetadataIsUploadedAgain`, `#backupWithoutItsTailPinsIsListedAsDamaged` and `#backupFailsIfItIsDeletedMeanwhile`.
+
+A review (a model) found that the proof holds: only a read shows such corruption, and no read shows a later one.

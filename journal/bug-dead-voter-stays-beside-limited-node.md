@@ -48,3 +48,5 @@ With a healthy B the same outage needs a [new fault after the removal](two-failu
 **Not excluded.** A membership in which A is part of every quorum would let B restart beside a dead C, though not A. It is the option "only one voter may take over" of that entry, and is not built.
 
 **Tests.** `DelayedVoterRemovalTest`. `deadVoterIsRemovedBesideAFullDisk` is the expected failure, and the attempt failed `voterReturnsAfterThePreallocatedWalIsExhausted`.
+
+A review (a model) found that the proof holds for a symmetric pair whose three replicas are the only witnesses. It does not cover the asymmetric membership, or a record in the object store or on a fourth node that A and C have committed without B.

@@ -15,3 +15,5 @@ In the second, a producer creates the same event after the correction. It arrive
 So the erasure wins, as it does over a producer with a slow clock.
 
 **Test.** `CorrectedClocksTest#eventAfterTheCorrectionIsNotCoveredByAnEarlierErasure` is expected to fail.
+
+A review (a model) found that the conclusion holds, but with another first history, since the manual covers no event that arrives later and is dated after the true time: the clocks were right at `erase`, and then stepped back by mistake.

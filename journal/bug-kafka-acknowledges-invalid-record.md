@@ -27,3 +27,5 @@ An application would take events that count for rejected ones, and one that stop
 | `reject_batch` as the default | It stores none of a failed batch's valid events. Of 1,980, the idempotent Java producer delivered 368, librdkafka 1,417 and KafkaJS 1,800. |
 
 **Tests.** `KafkaProducerTest.reportsAnInvalidRecordByDefault` is an expected failure. The attempt passes it, and fails `acknowledgesAValidRecordBesideAnInvalidOne`.
+
+A review (a model) found that the argument holds for a batch with both kinds of record, from a client that cannot be made to split it.

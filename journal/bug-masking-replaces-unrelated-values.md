@@ -16,3 +16,5 @@ With no separator on either side, as in `concat(a, email, b)`, every position re
 **Cost.** The limit is 16 times the former one, so one such answer can occupy the event loop that much longer. The budget for costly rows limits their rate.
 
 **Tests.** `PendingErasureTest#manyPendingErasuresChangeNoUnrelatedValue`, `#keyThatContainsTheErasedOneIsUnchanged` and `#featureBeyondTheLimitOfTheSearchIsAnError`, `EmbeddedVariablesTest`.
+
+A review (a model) found that "What remains" holds only for today's rows. A hash of the key beside each value of `first`, `last` and `last_n` would tell the two apart.

@@ -39,3 +39,5 @@ Rows would have to keep the keys behind each value. For a sum, a `top_k` or a gr
 **Costs.** One SHA-256 for each returned key, and for each group that is a key, while an erasure is pending. During a batch, a read opens its row once more for each `count_distinct` of a key field. One SHA-256 for each possible position of a key in a computed string. From feature level 4, each erasure has one more hash, and a third if its key has upper case. A batch waits for the report of every running node before it starts. Until the batch, late events put the key into other entities' files.
 
 **Tests.** `PendingErasureTest`, `ErasureTest.otherEntitiesShowOneSurrogateBeforeTheBatch`, `selectedLongKeyIsMaskedBeforeTheBatch`, `ReturnedVariablesTest`, `EmbeddedVariablesTest`; expected failures in `ErasureLimitsTest`.
+
+A review (a model) found that "What remains" holds only for answers from today's rows alone. The records since the erasure, which a read of an erased group already folds, would show the key's later events in a `top_k`; the other cases need the new row format.

@@ -18,3 +18,5 @@ Topics are the exception, since their positions are in the backup. An operator w
 A session names the history that it has seen, and its next read is refused once. For other producers, `restore` prints the time from which to resend. That also completes an event which the backup has under only some of its keys.
 
 **Test.** `ProducerAfterRestoreTest.producerWithoutASessionLearnsOfItAtItsNextWrite` is expected to fail.
+
+A review (a model) found that both proofs hold: the first for a refusal or a selective notice, and that on `FRESH` answers as long as a restore must serve with no further command.

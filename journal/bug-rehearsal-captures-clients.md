@@ -33,3 +33,5 @@ The copy has the same disks and messages in all three, and the producer the same
 Only the operator can separate them, with another address, or other tokens for the copy. `ClusterCopyTest.newClientThatReachesOnlyACopyWritesNothing` is expected to fail.
 
 **Tests.** `ClusterCopyTest`, `FirstMetadataRuleTest`, `PeerAdmissionTest`; `scripts/mutate table-of-copy metadata-of-copy`.
+
+A review (a model) found that the proof holds only for a copy with no role, such as a cold copy. The manual forbids execution 3, and a backup has the original's addresses, so `restore` could refuse one of them for a rehearsal.

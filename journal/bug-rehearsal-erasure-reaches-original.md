@@ -27,3 +27,5 @@ Where later evidence contradicts a default that would delete events, the next re
 **Cost.** One more object for each erasure and each restored node. A restore within a minute of the source's last upload waits up to 6 s. A copy that takes over from a running cluster needs `--role replacement`. Erasures of 0.3.0 have no owner, and still apply to all.
 
 **Tests.** `RestoreRoleTest`; `ErasureIntegrationTest#restoreBeforeTheBatchSuppressesTheResendOfALostEvent` for the default on processes; `StoreLineageTest` for restores without a role.
+
+A review (a model) found that the executions are equal, but that this does not exclude a fix. The input is ambiguous, so the second restore can refuse until `backup set-role` whenever a copy with a default role has erased a key, as it already does if the original outlived the copy. That costs one command, and an upgrade step.

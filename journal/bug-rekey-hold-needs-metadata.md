@@ -40,3 +40,5 @@ A leader could defer the held records as it does for a lookup, but a client defe
 **Tests.** `RekeyLimitsTest.holdEndsWithoutAMetadataQuorum`, `writeWithAShortTimeoutSucceedsDuringTheLastCopies` and `holdDelaysNoWriteOfAnotherStream` are expected failures.
 
 Checked by a review (a model): the argument holds for this protocol, after a leader's last report. It does not show that the outage is unavoidable, since staging or a veto would remove or shorten it.
+
+A review (a model) found that the argument against a shorter limit holds for this protocol only, and that none covers the delay of other streams.

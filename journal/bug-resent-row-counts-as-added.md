@@ -28,3 +28,5 @@ its records went into a new batch with a new id, and counted as already present.
 Only a batch id for each record in segments would tell them apart, and that is not built.
 
 **Tests.** `ResentBackfillTest`, whose `sealedCopyOfAConcurrentWriteIsAlreadyPresentAfterARestart` is expected to fail; `DuplicateResultTest`; `scripts/mutate resends`.
+
+A review (a model) found that the argument holds only for today's segments, so the bug is open and not unavoidable.

@@ -60,3 +60,5 @@ That is not built: it would report the loss to those sessions, but not prevent s
 With an object store, [the stored manifest](bug-recover-loses-merged-history.md) is a witness if it changed after T, and every session is then refused once.
 
 **Tests.** `MajorityRestoreTest`, `PairRestoreTest`; `scripts/mutate rollback`.
+
+A review (a model) found that the proof for two emptied replicas holds, as long as an acknowledgment needs no witness outside the partition's replicas.

@@ -12,3 +12,5 @@
 Starting the replacement at the horizon would make replicas agree, but would discard all expired values at each update of the JDK. The case needs rules that change for a time before the retention.
 
 **Tests.** `GroupRetentionTest#keepsTheValuesOfAGroupWithEarlierTimeZoneRules`. `#keepsTheValuesOfAGroupWithLaterTimeZoneRules` is expected to fail.
+
+A review (a model) found that "What remains" does not exclude a fix. The replacement could keep the former rules for events before its retention horizon, so that no deleted event changes its row and replicas agree.

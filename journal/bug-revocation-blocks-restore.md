@@ -43,3 +43,5 @@ Such a voter now waits for the removed voter and the learner instead, and then r
 **On three processes**, the two restored nodes were ready within 7 s, and took writes.
 
 **Tests.** `RevokedNodeRestoreTest`, `MergedBackupTest#restoreRecordsTheNodesThatAreRevokedByThen`; `scripts/mutate revoked-restore`.
+
+A review (a model) found that the pair's argument holds under the three conditions above, and if the removed voter has stored a start id of the pair's voter before that one is restored again with the same time; having started is not enough. No mutation covers the wait for the removed voter.

@@ -16,3 +16,5 @@ While the registry is down or lags, the node has the same bytes and the same ans
 A value needs no command if its id [cannot be a registry's](../docs/kafka-topics.md#formats).
 
 **Test.** `TopicIntegrationTest.acceptsTheLossOfASchemaThatBlocksAProducerAtTheKafkaPort` and `BinaryJsonValueTest`, whose `isInvalidWithoutACommand` is an expected failure. No test in the project runs the command beside release 0.3.0.
+
+A review (a model) found that the proof holds. Storing the value and reading it again after a corrected `format` would need stale views meanwhile, which is the same wait.

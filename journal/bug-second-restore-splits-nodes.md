@@ -13,3 +13,5 @@ The command and the store are equal in both, so no rule of `restore` gives the r
 **Cost.** One listing at each start of a restored cluster's node.
 
 **Test.** `StoreLineageTest#nodesOfASecondRestoreAgreeIfOneHasJoinedTheFirstEmpty`.
+
+A review (a model) found that the proof holds for `restore` alone. A restored disk that has never joined has no data of its own, so its node could safely take its peers' later attempt.

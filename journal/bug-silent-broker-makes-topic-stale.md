@@ -12,3 +12,5 @@ Only the fencing ends execution 2, and a lower `broker.session.timeout.ms` in Ka
 
 **Tests.** `TopicSimulationTest.staysFreshWhileASilentBrokerGetsNoRecords` is the first execution, and an expected failure. `reportsNoBarrierPastTheRecordsOfASilentBroker` is the second.
 The mutation `topic-silent-broker` ignores a silent broker.
+
+A review (a model) found that the proof holds for a reader that asks only brokers. Followers' log ends would not help: the producer may use `acks=1`, or the leader may have shrunk its in-sync set while their metadata lags.

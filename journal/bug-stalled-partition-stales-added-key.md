@@ -15,3 +15,5 @@ A fix needs that number in both, and every producer's change. Such a source's bo
 **Cost.** An optional field in reports. While a partition lags, a claim between peers has twice its instants. Release 0.3.0 skips both, and keeps the former rule.
 
 **Tests.** `AddedKeySourceTest` and `TopicWriterTest`. `RekeyIntegrationTest.partitionThatAnHttpSourceHoldsLeavesOtherValuesOfAnAddedKeyFresh` is an expected failure.
+
+A review (a model) found that the merge is sound, but that producers may not need to change: a gateway that cannot confirm its catalog could list all partitions as pending, and a report whose barriers all follow the rekey's end would then have the key. That is unbuilt.

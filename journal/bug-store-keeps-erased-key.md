@@ -19,3 +19,5 @@ Nor can an erasure's object be deleted. The store does not know which cold copie
 
 **Unavoidable for a cold copy, once the later disks are gone.** Its restore empties every disk, and puts back files from before the erasure. The cluster's state then equals that of one which never had the erasure, and that one must serve the key. The same holds for `recover metadata` once every disk with the erasure is lost.
 If such a disk still exists at the restore, or survives a `recover metadata`, its erasures could be carried over. That was not built.
+
+A review (a model) found that the proof on guessed keys holds. That on deleting an erasure's object holds only if a disk of any age must be accepted: a stored cutoff could refuse older ones.

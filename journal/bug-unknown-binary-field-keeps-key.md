@@ -12,3 +12,5 @@ So the batch also searches the value's bytes, and skips a match that lies within
 **Cost.** The stored reason is longer, within the same limit of 32 KiB. A batch searches every invalid binary record.
 
 **Tests.** `InvalidRecordEraserTest#binaryValueLosesKeysOutsideItsRecordedProperties` and `#binaryValueIsMaskedByItsUnknownProperties`, `ValueDecoderTest#recordsTheUnknownPropertiesOfABinaryValueIfTheyFit`.
+
+A review (a model) found that "What remains" holds for bytes that no schema describes. An array's elements have a name and a type, so the decoder could record them.

@@ -40,3 +40,5 @@ A mark that also needs different fields would still count an event twice if conc
 To import such a conflict as another event, give it another id, or add 1 ms to the row on the whole second before the first import.
 
 **Tests.** `WholeSecondIdTest` has both executions. The first is an expected failure. Both rules fail `FileCommandsIntegrationTest.truncatedRowCountsOnceBesideRowsWithMilliseconds`.
+
+A review (a model) found that the proof holds for input that does not state its precision.

@@ -43,3 +43,5 @@ Only events with equal times, or from a fast clock, are affected, since features
 Four producers that sent one then continued, at one record a request. Nine KafkaJS producers, made to send two each, retried all of them.
 
 **Tests.** `ProduceHandlerTest.refusesABatchOfAnEarlierEpochOnceALaterOneIsStored`. `keepsTheOrderOfRetriesThatTheProducerHasRenumbered` is an expected failure.
+
+A review (a model) found that the proof holds, unless the application sets record timestamps, which give an order to the millisecond. It does not cover the open fence.

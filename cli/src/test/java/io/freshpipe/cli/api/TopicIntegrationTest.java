@@ -222,7 +222,8 @@ class TopicIntegrationTest {
     sendToKafkaPort("avro", createAvro(firstId, 2), Integer.MAX_VALUE);
     // No node has fetched this schema, so with no retry the write must wait for it.
     String unfetched = first.replace("\"type\": \"int\"", "\"type\": \"int\", \"default\": 0");
-    sendToKafkaPort("avro", createAvro(kafka.registerSchema("new-value", "AVRO", unfetched), 16), 0);
+    sendToKafkaPort(
+        "avro", createAvro(kafka.registerSchema("new-value", "AVRO", unfetched), 16), 0);
     waitForTotal("avro", 19);
 
     kafka.sendSignal(kafka.registry, "STOP");
