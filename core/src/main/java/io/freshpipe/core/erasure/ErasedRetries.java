@@ -25,18 +25,23 @@ public final class ErasedRetries {
 
   private final List<ErasedEvents> retries = new ArrayList<>();
 
-  /** Takes a duplicate whose earlier copy has a log append time of at most {@code copyTime}. */
+  /**
+   * Takes a duplicate whose earlier copy has a log append time of at most {@code copyTime}. If
+   * {@code isConflict}, the record's own key is the only one that the copy is known to have.
+   */
   public void addDuplicate(
-      Catalog catalog, RecordCursor record, long logAppendTime, long copyTime) {
+      Catalog catalog, RecordCursor record, long logAppendTime, long copyTime, boolean isConflict) {
     long time = Math.min(record.getTimeMillis(), logAppendTime);
     if (copyTime >= time || copyTime > catalog.getErasures().lastId()) {
       return;
     }
     StreamSchema stream = catalog.findStream(record.getStreamId());
-    if (stream == null || stream.findKey(record.getEntityId()) == null) {
+    StreamSchema.KeyBinding ownKey = stream == null ? null : stream.findKey(record.getEntityId());
+    if (stream == null || ownKey == null) {
       return;
     }
     stream.keys().stream()
+        .filter(binding -> !isConflict || binding.fieldIndex() == ownKey.fieldIndex())
         .flatMap(binding -> findErasures(catalog.getErasures(), stream, binding, record))
         .filter(erasure -> copyTime <= erasure.timeMillis() && erasure.timeMillis() < time)
         .forEach(erasure -> addRetry(catalog, erasure, stream, record));

@@ -71,7 +71,8 @@ public final class ErasedIdCollector {
           host.getCatalog(),
           record,
           logAppendTime,
-          copyTime == 0 ? copy.maxLogAppendTime() : copyTime);
+          copyTime == 0 ? copy.maxLogAppendTime() : copyTime,
+          copy.isConflict());
     }
   }
 

@@ -131,7 +131,7 @@ final class WriteAppender {
         recentIds.selectIdentity(record);
       }
       if (copy != null) {
-        log.getErasedIds().addDuplicate(cursor, logAppendTime, copy);
+        log.getErasedIds().addDuplicate(cursor, logAppendTime, Objects.requireNonNull(closestCopy));
         if (copy.isConflict()) {
           host.getIngestStatistics().addConflict(cursor.getStreamId());
         }

@@ -262,6 +262,44 @@ class ErasedResendTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 60_000})
+  void retryThatChangesToAnErasedKeyIsALaterEvent(long leadMillis) {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      cluster.postponeBatches();
+      Map<String, Object> firstAttempt = new HashMap<>(createEvent(cluster, "order", leadMillis));
+      firstAttempt.put("card", ErasureFixture.OTHER_CARD);
+      writeEvent(cluster, firstAttempt);
+      cluster.eraseKey("card", CARD, false);
+      writeEvent(cluster, createEvent(cluster, "order", 0));
+      writeEvent(cluster, createEvent(cluster, "order", 0));
+      cluster.runSeconds(2);
+      assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(10L);
+
+      cluster.eraseKey("card", "unknown", true);
+      cluster.waitUntilComplete();
+
+      assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(10L);
+    }
+  }
+
+  @Test
+  void changedRetryOfAnErasedEventIsReportedForItsOwnKey() {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      cluster.postponeBatches();
+      writeEvent(cluster, createEvent(cluster, "order", 0));
+      cluster.eraseKey("card", CARD, false);
+      Map<String, Object> retry = new HashMap<>(createEvent(cluster, "order", 0));
+      retry.put("merchant", 8L);
+      writeEvent(cluster, retry);
+      cluster.runSeconds(2);
+
+      assertThat(cluster.readFeature("merchants", "8", "last_card"))
+          .asString()
+          .startsWith("erased-");
+    }
+  }
+
   @Test
   void retryOfAnErasedEventStaysForAKeyThatWasErasedBeforeIt() {
     try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
