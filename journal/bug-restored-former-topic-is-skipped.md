@@ -9,8 +9,7 @@
 | later change | effect after the restore |
 | --- | --- |
 | A field, a key, `on_unknown_field: ignore`, or a retention that the backup limits | The backup's topic waits for it, whatever topic followed. |
-| Another topic | The next topic reports that the former one's records may be skipped, and [its own](bug-restored-latest-topic-skips-records.md) if it has `start: latest`. |
-| `topic: none` | No reader would remain to report a loss. So the topic has it from the start, and `apply` refuses the removal until `accept-loss`. |
+| Another topic, or `topic: none` | The views are stale until `accept-loss`, through the [record of later changes](bug-restored-later-topic-is-not-held.md). |
 | `format` | None: a record waits while its schema has another type. |
 | `sources`, `on_invalid`, a shorter retention, `on_unknown_field: reject` | None: no record of a topic is lost without them. |
 
@@ -18,4 +17,4 @@ Holding a topic for any difference would be shorter, but would make views stale 
 
 **Cost.** The loss is also reported if the former topic was read to its end, since the store does not keep where the source stopped.
 
-**Tests.** `OnlineBackupTest#restoreHoldsAFormerTopicForALaterFieldAndReportsItsReplacement` and `#restoredTopicIsRemovedOnlyAfterItsLossIsAccepted`.
+**Tests.** `RestoredTopicTest#topicWaitsForALaterSetting` and `#topicChangeMakesViewsStaleUntilTheLossIsAccepted`.

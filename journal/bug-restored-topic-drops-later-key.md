@@ -8,4 +8,4 @@
 
 **Cost.** That stream's views are stale until the `apply` or `accept-loss`.
 
-**Test.** `OnlineBackupTest#restoreHoldsATopicWhoseStreamGotAKeyAfterTheBackup`.
+**Test.** `RestoredTopicTest#topicWaitsForALaterSetting`.

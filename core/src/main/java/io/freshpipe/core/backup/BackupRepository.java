@@ -265,8 +265,7 @@ public final class BackupRepository {
   public RestorePoint readRestorePoint(String id) throws IOException {
     RestorePoint point = readStoredPoint(id).withRepairHorizons(runner);
     RoleSelector.requireUnambiguousRoles(point);
-    HistoryId sourceId = point.metadata().history().getCurrentId();
-    List<Catalog> laterCatalogs = LaterCatalogs.listCatalogs(store, sourceId);
+    List<Catalog> laterCatalogs = LaterCatalogs.listCatalogs(store, point.metadata());
     for (Catalog later : laterCatalogs) {
       point = point.withRetentionsOf(later);
     }

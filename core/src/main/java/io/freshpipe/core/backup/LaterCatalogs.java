@@ -1,5 +1,6 @@
 package io.freshpipe.core.backup;
 
+import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.objects.RestoreRecord;
 import io.freshpipe.core.objects.RestoreRole;
 import io.freshpipe.core.objects.RoleRecord;
@@ -17,16 +18,20 @@ final class LaterCatalogs {
   private LaterCatalogs() {}
 
   /**
-   * Returns the newest catalogs of the cluster that had {@code sourceId}, and of its replacements.
+   * Returns the newest catalogs of the cluster that had {@code restored}, and of its replacements.
    * A descendant without a {@link RoleRecord} is one if it started after the source's end.
    */
-  static List<Catalog> listCatalogs(ObjectStore store, HistoryId sourceId) throws IOException {
+  static List<Catalog> listCatalogs(ObjectStore store, ClusterMetadata restored) throws IOException {
+    HistoryId sourceId = restored.history().getCurrentId();
     List<UploadHistory> histories = UploadHistory.listHistories(store).intact();
     List<Catalog> catalogs = new ArrayList<>();
     long sourceEndMillis = 0;
     for (UploadHistory history : histories) {
       if (history.metadata().history().containsId(sourceId)) {
-        catalogs.add(history.metadata().catalog());
+        // An upload can precede the backup.
+        if (history.metadata().version() > restored.version()) {
+          catalogs.add(history.metadata().catalog());
+        }
         sourceEndMillis = Math.max(sourceEndMillis, history.getLastTime());
       }
     }

@@ -8,11 +8,13 @@ import io.freshpipe.core.objects.RestoreRole;
 import io.freshpipe.core.objects.RoleRecord;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.catalog.LaterChanges;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -37,7 +39,13 @@ public record RestoreAttempt(RestorePoint point, ClusterMetadata metadata) {
       new RecordObjects<>("restore changes", Changes.class);
 
   /** The parts of a {@link RestorePoint} that depend on the {@link LaterCatalogs}. */
-  record Changes(List<StreamSchema> streams, List<TopicState> topics) {}
+  record Changes(
+      List<StreamSchema> streams, List<TopicState> topics, Map<String, LaterChanges> laterChanges) {
+    RestorePoint applyTo(RestorePoint point) {
+      return point.withChanges(
+          point.metadata().catalog().withStreams(streams).withLaterChanges(laterChanges), topics);
+    }
+  }
 
   /**
    * Returns the newest attempt on the nodes of {@code founding}, or a new one if that has started
@@ -67,7 +75,7 @@ public record RestoreAttempt(RestorePoint point, ClusterMetadata metadata) {
         }
         RestoreAttempt earlier =
             selectAttemptOfState(
-                point.withChanges(changes.streams(), changes.topics()), founding, nodeId, keys);
+                changes.applyTo(point), founding, nodeId, keys);
         // A replacement needs every change, since its source is gone.
         if (earlier.getFirstId().equals(key.owner())
             && (keys.contains(RestoreRecord.createStartedKey(key.owner()))
@@ -127,7 +135,7 @@ public record RestoreAttempt(RestorePoint point, ClusterMetadata metadata) {
     CHANGES.writeValue(
         point.store(),
         new ClusterKey(ClusterKey.Kind.RESTORE_CHANGES, getFirstId(), point.completeTime()),
-        new Changes(point.metadata().catalog().streams(), point.topics()));
+        new Changes(point.metadata().catalog().streams(), point.topics(), point.metadata().catalog().getLaterChanges()));
     new RestoreRecord(source.ids(), ancestorIds, readSourceEndMillis(point))
         .writeObject(point.store(), getFirstId(), nodeId);
   }

@@ -20,7 +20,6 @@ import io.freshpipe.core.restore.LogStart;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.topic.LaterTopics;
-import io.freshpipe.core.topic.RestoredTopicHold;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.ByteWriter;
@@ -35,8 +34,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -124,7 +123,7 @@ public record RestorePoint(
                             .mapToLong(byStreamId -> byStreamId.getOrDefault(stream.id(), 0L))
                             .reduce(stream.retentionHorizon(), Math::max)))
             .toList();
-    return withChanges(streams, topics);
+    return withChanges(metadata.catalog().withStreams(streams), topics);
   }
 
   private Map<Integer, Long> readRepairHorizons(ObjectKey manifestKey) throws IOException {
@@ -145,7 +144,7 @@ public record RestorePoint(
         catalog.streams().stream()
             .map(stream -> extendRetention(stream, selectOwnStreams(later).findStream(stream.id())))
             .toList();
-    return withChanges(streams, topics);
+    return withChanges(metadata.catalog().withStreams(streams), topics);
   }
 
   /** A cluster that was restored from an earlier backup gives the same ids to other streams. */
@@ -160,10 +159,10 @@ public record RestorePoint(
             .toList());
   }
 
-  RestorePoint withChanges(List<StreamSchema> streams, List<TopicState> newTopics) {
+  RestorePoint withChanges(Catalog catalog, List<TopicState> newTopics) {
     return new RestorePoint(
         store,
-        metadata.withCatalog(metadata.catalog().withStreams(streams)),
+        metadata.withCatalog(catalog),
         newTopics,
         logs,
         completeTime,
@@ -178,62 +177,10 @@ public record RestorePoint(
             stream, later, metadata.catalog(), completeTime, metadata.featureLevel());
   }
 
-  /** Marks the topics whose streams have changed after the backup, in {@code laterCatalogs}. */
+  /** Records what {@code laterCatalogs} have changed in the streams that read a topic. */
   RestorePoint withTopicChangesOf(List<Catalog> laterCatalogs) {
-    Map<String, List<StreamSchema>> laterStreamsByName =
-        laterCatalogs.stream()
-            .flatMap(later -> later.streams().stream())
-            .filter(later -> !hasEarlierTopic(later))
-            .collect(Collectors.groupingBy(StreamSchema::name, TreeMap::new, Collectors.toList()));
-    List<TopicState> newTopics = new ArrayList<>(topics);
-    laterStreamsByName.forEach(
-        (name, laterStreams) -> {
-          StreamSchema stream = metadata.catalog().findStream(name);
-          TopicState marker = LaterTopics.createMarker(stream, laterStreams);
-          if (stream != null && stream.getTopic().hasReader()) {
-            holdTopic(stream, laterStreams, marker != null, newTopics);
-          }
-          if (marker != null) {
-            newTopics.removeIf(state -> state.key().equals(marker.key()));
-            newTopics.add(marker);
-          }
-        });
-    return new RestorePoint(
-        store, metadata, newTopics, logs, completeTime, invalidRecordsKey, storedCatalog);
-  }
-
-  /** An upload can precede the backup, and a cluster can recover from earlier disks. */
-  private boolean hasEarlierTopic(StreamSchema later) {
-    StreamSchema stream = metadata.catalog().findStream(later.name());
-    return stream != null
-        && stream.id() == later.id()
-        && later.getTopic().generation() < stream.getTopic().generation();
-  }
-
-  /** A topic without a state would take the marker of the stream's next one. */
-  private void holdTopic(
-      StreamSchema stream,
-      List<StreamSchema> laterStreams,
-      boolean hasMarker,
-      List<TopicState> states) {
-    TopicKey key = TopicKey.of(stream);
-    TopicState state =
-        states.stream()
-            .filter(stored -> stored.key().equals(key))
-            .findFirst()
-            .orElse(TopicState.createUnread(key, stream.getTopic().start()));
-    // A stream that was dropped and created again reads its topic anew.
-    List<StreamSchema> successors =
-        laterStreams.stream().filter(later -> later.id() == stream.id()).toList();
-    TopicState held =
-        RestoredTopicHold.holdTopic(
-            LaterTopics.markRemoval(state, successors), stream, successors, completeTime);
-    if (states.contains(state)) {
-      states.set(states.indexOf(state), held);
-    } else if (hasMarker || !held.equals(state)) {
-      states.removeIf(stored -> stored.key().streamId() == stream.id());
-      states.add(held);
-    }
+    return withChanges(
+        LaterTopics.recordChanges(metadata.catalog(), laterCatalogs, completeTime), topics);
   }
 
   /** Writes the files of one replica, and returns the state of its log's snapshot. */
@@ -241,7 +188,7 @@ public record RestorePoint(
       throws IOException {
     if (groupId == ClusterMetadata.METADATA_GROUP) {
       return TopicStoreService.encodeSnapshot(
-          listTopicStates(),
+          addMissingStates(listTopicStates(), StreamTopic.Start.EARLIEST, TopicState::createUnread),
           RejectedStoreService.encodeSnapshot(
               MetadataCodec.encodeMetadata(restored), readInvalidRecords()));
     }
@@ -319,17 +266,25 @@ public record RestorePoint(
 
   /** Without a state, a topic with {@code start: latest} would silently start at its new end. */
   List<TopicState> listTopicStates() {
-    List<TopicState> states = new ArrayList<>(topics);
+    return addMissingStates(topics, StreamTopic.Start.LATEST, TopicState::createUnknownStart);
+  }
+
+  /** Adds a state for each topic with {@code start} that no reader had claimed. */
+  private List<TopicState> addMissingStates(
+      List<TopicState> storedStates,
+      StreamTopic.Start start,
+      Function<TopicKey, TopicState> createState) {
+    List<TopicState> states = new ArrayList<>(storedStates);
     for (StreamSchema stream : metadata.catalog().streams()) {
       TopicKey key = TopicKey.of(stream);
       if (stream.getTopic().hasReader()
-          && stream.getTopic().start() == StreamTopic.Start.LATEST
-          && topics.stream().noneMatch(state -> state.key().equals(key))) {
+          && stream.getTopic().start() == start
+          && storedStates.stream().noneMatch(state -> state.key().equals(key))) {
         states.removeIf(
             state ->
                 state.key().streamId() == stream.id()
                     && state.key().generation() < key.generation());
-        states.add(TopicState.createUnknownStart(key));
+        states.add(createState.apply(key));
       }
     }
     return states;

@@ -77,6 +77,9 @@ public sealed interface AdminCommand {
    */
   record EndTopicLoad(TopicKey key, long endTime) implements AdminCommand {}
 
+  /** Discards the changes that a restore has recorded for a stream's topics. */
+  record AcceptRestoreLoss(String stream) implements AdminCommand {}
+
   /** Ends an upgrade by raising the feature level. Earlier releases can then no longer join. */
   record FinalizeUpgrade() implements AdminCommand {}
 

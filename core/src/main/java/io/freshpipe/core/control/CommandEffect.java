@@ -22,6 +22,7 @@ import io.freshpipe.core.pipeline.PromotionCheck;
 import io.freshpipe.core.pipeline.VersionReservations;
 import io.freshpipe.core.runtime.CompilationTask;
 import io.freshpipe.core.split.PartitionSplit;
+import io.freshpipe.core.topic.LaterTopics;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Catalog.DroppedVersion;
@@ -121,6 +122,10 @@ record CommandEffect(
       case AdminCommand.CancelSplit _ -> SplitPlanner.cancelSplit(metadata);
       case AdminCommand.Erase erase -> ErasureCommand.computeEffect(erase, metadata, timeMillis);
       case AdminCommand.EndTopicLoad end -> TopicLoads.endLoad(end, metadata.catalog());
+      case AdminCommand.AcceptRestoreLoss accept ->
+          changeCatalog(
+              "accepted that the stream may lack records or values that its topics delivered after the restored backup",
+              LaterTopics.acceptLoss(metadata.catalog(), accept.stream()));
       case Drain drain -> drainNode(drain.nodeId(), metadata);
     };
   }
@@ -180,6 +185,7 @@ record CommandEffect(
                         metadata, RekeyCoordinator.keepEmptyValues(applied.catalog()), timeMillis),
                     catalog.nextViewId()),
                 timeMillis);
+    newCatalog = LaterTopics.updateCatalog(newCatalog, timeMillis);
     List<ViewVersion> views = new ArrayList<>();
     for (int viewId : applied.viewIds()) {
       ViewEntry entry = Objects.requireNonNull(applied.catalog().findView(viewId));

@@ -40,7 +40,6 @@ final class CommandQueue {
   private final ControlChannel channel;
   private final TaskExecutor executor;
   private final NodeTracker tracker;
-  private final TopicStoreService topics;
   private final LongSupplier startRound;
   private final Map<Long, PendingCommand> commands = new LinkedHashMap<>();
   private boolean isCompiling;
@@ -69,9 +68,7 @@ final class CommandQueue {
       ControlChannel channel,
       TaskExecutor executor,
       NodeTracker tracker,
-      TopicStoreService topics,
       LongSupplier startRound) {
-    this.topics = topics;
     this.channel = channel;
     this.executor = executor;
     this.tracker = tracker;
@@ -145,11 +142,6 @@ final class CommandQueue {
       }
       if (lag == null) {
         CommandEffect effect = evaluateCommand(command, metadata, timeMillis);
-        Catalog next = effect == null ? null : effect.catalog();
-        String refusal = next == null ? null : topics.findRefusal(metadata.catalog(), next);
-        if (refusal != null) {
-          effect = CommandEffect.changeNothing(Status.CONFLICT, refusal);
-        }
         return effect == null ? null : effect.toVerifiedDelta(commandId, metadata, timeMillis);
       }
       if (nowNanos - command.receivedNanos > CATCH_UP_TIMEOUT_NANOS) {
@@ -366,7 +358,7 @@ final class CommandQueue {
     return switch (command) {
       case AdminCommand.Apply apply -> !apply.dryRun();
       case AdminCommand.ViewCommand _, AdminCommand.DropView _, AdminCommand.DropStream _ -> true;
-      case AdminCommand.Erase _, AdminCommand.EndTopicLoad _ -> true;
+      case AdminCommand.Erase _, AdminCommand.EndTopicLoad _, AdminCommand.AcceptRestoreLoss _ -> true;
       case AdminCommand.Drain _,
           AdminCommand.SplitPartitions _,
           AdminCommand.CancelSplit _,

@@ -460,7 +460,6 @@ public final class ControlPlane {
               channel,
               relay,
               store,
-              topics,
               localHistory,
               progress,
               peerGate,

@@ -76,7 +76,6 @@ final class Controller {
       ControlChannel channel,
       ControlRelay relay,
       MetadataStore store,
-      TopicStoreService topics,
       LocalHistory localHistory,
       ReplayProgress progress,
       PeerGate peerGate,
@@ -104,7 +103,7 @@ final class Controller {
             Objects.requireNonNull(store.getMetadata()),
             downtimes.computeDowntimeNanos(nowNanos),
             nowNanos);
-    commands = new CommandQueue(channel, executor, tracker, topics, () -> ++round);
+    commands = new CommandQueue(channel, executor, tracker, () -> ++round);
     readiness = new ReadinessTracker(tracker, progress, () -> ++round);
     regrouper = new Regrouper(tracker, readiness, () -> ++round);
     rekeys = new RekeyCoordinator(tracker);

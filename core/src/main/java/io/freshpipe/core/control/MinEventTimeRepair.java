@@ -93,7 +93,8 @@ public final class MinEventTimeRepair {
         catalog.droppedVersions(),
         catalog.regrouping(),
         catalog.erasures(),
-        catalog.evaluationRules());
+        catalog.evaluationRules(),
+        catalog.laterChanges());
   }
 
   private static ViewDefinition lowerTimes(

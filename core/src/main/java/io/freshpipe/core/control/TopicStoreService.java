@@ -3,12 +3,10 @@ package io.freshpipe.core.control;
 import io.freshpipe.core.raft.LogEntry;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.runtime.NodeRuntime;
-import io.freshpipe.core.topic.LaterTopics;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.core.topic.TopicStore;
 import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -64,22 +62,6 @@ public final class TopicStoreService {
         () -> new Result(false, null),
         nowNanos);
     requests.onTick(leaderId, nowNanos);
-  }
-
-  /** Returns why no command may turn {@code catalog} into {@code next}, or null. */
-  @Nullable String findRefusal(Catalog catalog, Catalog next) {
-    for (TopicState state : store.listStates()) {
-      StreamSchema stream = catalog.findStream(state.key().streamId());
-      StreamSchema nextStream = next.findStream(state.key().streamId());
-      String refusal =
-          stream != null && nextStream != null && stream.getTopic().hasReader()
-              ? LaterTopics.findRefusal(state, nextStream)
-              : null;
-      if (refusal != null) {
-        return refusal;
-      }
-    }
-    return null;
   }
 
   /** Proposes a command, or drops it for its origin to resend. */

@@ -109,7 +109,8 @@ public final class PipelineCompiler {
         original.droppedVersions(),
         original.regrouping(),
         original.erasures(),
-        original.evaluationRules());
+        original.evaluationRules(),
+        original.laterChanges());
   }
 
   private void applyStream(YamlValue value) {

@@ -2,6 +2,7 @@ package io.freshpipe.core.pipeline;
 
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureFunction;
+import io.freshpipe.protocol.catalog.LaterChanges;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamTopic;
 import io.freshpipe.protocol.catalog.ViewDefinition;
@@ -62,6 +63,7 @@ public final class PipelineFormatter {
     StreamTopic topic = stream.getTopic();
     List<String> sources = new ArrayList<>(stream.sources());
     sources.remove(topic.getSourceName());
+    sources.remove(LaterChanges.SOURCE_NAME);
     Map<String, Object> keys = new LinkedHashMap<>();
     keys.put("retention", PipelineCompiler.formatDuration(stream.retentionMillis()));
     keys.put("fields", describeFields(stream.fields()));

@@ -1,93 +1,82 @@
 package io.freshpipe.core.topic;
 
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.LaterChanges;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamTopic;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Records what a restored cluster skips when an operator repeats a change of topic from after the
- * backup. A <em>marker</em> is a {@link TopicState} with the losses of a stream's next topic. Its
- * key depends only on the stream's name, since a repeated {@code apply} can assign another id.
+ * Maintains a catalog's {@link LaterChanges}. They are kept by stream name, since a repeated {@code
+ * apply} can assign another id. An entry with a topic change stays until an operator accepts the
+ * loss, and any other one until its {@link RestoredTopicHold} ends.
  */
 public final class LaterTopics {
-  private static final String FORMER_TOPIC_LOSS =
-      "the stream had another topic in the restored backup, whose later records were skipped unless its lag was 0";
-  private static final String REMOVED_TOPIC_LOSS =
-      "the stream stopped reading this topic after the restored backup, and 'topic: none' skips its later records until the lag is 0";
-
-  /** No catalog reaches the stream ids that have this bit. */
-  private static final int MARKER_ID_BIT = 1 << 30;
-
   private LaterTopics() {}
 
-  /** Names with one hash share a marker, which can only report a loss needlessly. */
-  public static TopicKey createMarkerKey(String streamName) {
-    return new TopicKey(MARKER_ID_BIT | (streamName.hashCode() & (MARKER_ID_BIT - 1)), 1);
+  /** Adds the changes of {@code laterCatalogs} to {@code restored}, a backup's at that time. */
+  public static Catalog recordChanges(
+      Catalog restored, List<Catalog> laterCatalogs, long timeMillis) {
+    Map<String, LaterChanges> changesByName = new HashMap<>(restored.getLaterChanges());
+    for (Catalog laterCatalog : laterCatalogs) {
+      for (StreamSchema later : laterCatalog.streams()) {
+        StreamSchema stream = restored.findStream(later.name());
+        boolean hasTopicChange =
+            later.getTopic().generation() > 0 && (stream == null || !hasSameTopic(stream, later));
+        if (hasTopicChange || (stream != null && stream.getTopic().hasReader())) {
+          changesByName.merge(
+              later.name(),
+              RestoredTopicHold.describeStream(later, timeMillis, hasTopicChange),
+              LaterChanges::merge);
+        }
+      }
+    }
+    return updateCatalog(restored.withLaterChanges(changesByName), timeMillis);
   }
 
-  /**
-   * Returns the marker for {@code laterStreams}, which have one name, or null if none is needed.
-   *
-   * @param stream the restored one with that name
-   */
-  public static @Nullable TopicState createMarker(
-      @Nullable StreamSchema stream, List<StreamSchema> laterStreams) {
-    TopicKey key = createMarkerKey(laterStreams.getFirst().name());
-    List<StreamSchema> changedStreams =
-        laterStreams.stream()
-            .filter(later -> later.getTopic().hasReader())
-            .filter(later -> stream == null || !TopicKey.of(later).equals(TopicKey.of(stream)))
-            .toList();
-    List<String> losses = new ArrayList<>();
-    if (stream != null
-        && stream.getTopic().hasReader()
-        && changedStreams.stream().anyMatch(later -> later.id() == stream.id())) {
-      losses.add(FORMER_TOPIC_LOSS);
-    }
-    if (changedStreams.stream()
-        .anyMatch(later -> later.getTopic().start() == StreamTopic.Start.LATEST)) {
-      losses.add(TopicState.UNKNOWN_START_LOSS);
-    }
-    return losses.isEmpty()
-        ? null
-        : new TopicState(
-            key, "", Map.of(), Map.of(), String.join(RestoredTopicHold.SEPARATOR, losses));
+  private static boolean hasSameTopic(StreamSchema stream, StreamSchema later) {
+    StreamTopic topic = stream.getTopic();
+    return TopicKey.of(stream).equals(TopicKey.of(later))
+        && topic.name().equals(later.getTopic().name())
+        && (!topic.hasReader() || topic.cluster().equals(later.getTopic().cluster()));
   }
 
-  /** Returns the losses of {@code marker} that apply to a topic with {@code start}, or null. */
-  public static @Nullable String selectLoss(TopicState marker, StreamTopic.Start start) {
-    if (start == StreamTopic.Start.LATEST) {
-      return marker.loss();
+  /** Removes the entries that have ended, and gives each stream with a topic change its source. */
+  public static Catalog updateCatalog(Catalog catalog, long timeMillis) {
+    Map<String, LaterChanges> changesByName = new HashMap<>(catalog.getLaterChanges());
+    for (StreamSchema stream : catalog.streams()) {
+      LaterChanges changes = changesByName.get(stream.name());
+      if (changes != null
+          && !changes.hasTopicChange()
+          && RestoredTopicHold.findWaitReason(changes, stream, timeMillis) == null) {
+        changesByName.remove(stream.name());
+      }
     }
-    return RestoredTopicHold.listLosses(marker).contains(FORMER_TOPIC_LOSS)
-        ? FORMER_TOPIC_LOSS
-        : null;
+    return replaceChanges(catalog, changesByName);
   }
 
-  /** Adds a loss if one of {@code laterStreams} reads no topic, since no next one can report it. */
-  public static TopicState markRemoval(TopicState state, List<StreamSchema> laterStreams) {
-    if (laterStreams.stream().allMatch(later -> later.getTopic().hasReader())) {
-      return state;
-    }
-    return state.withLoss(
-        state.loss() == null
-            ? REMOVED_TOPIC_LOSS
-            : state.loss() + RestoredTopicHold.SEPARATOR + REMOVED_TOPIC_LOSS);
+  /** Removes the entry and the source of {@code streamName}. */
+  public static Catalog acceptLoss(Catalog catalog, String streamName) {
+    Map<String, LaterChanges> changesByName = new HashMap<>(catalog.getLaterChanges());
+    changesByName.remove(streamName);
+    return replaceChanges(catalog, changesByName);
   }
 
-  /**
-   * Returns why the topic of {@code state} must not be removed from {@code stream}, the result of a
-   * command, or null.
-   */
-  public static @Nullable String findRefusal(TopicState state, StreamSchema stream) {
-    return state.key().equals(TopicKey.of(stream))
-            && !stream.getTopic().hasReader()
-            && RestoredTopicHold.listLosses(state).contains(REMOVED_TOPIC_LOSS)
-        ? "stream %s: %s; apply the other changes, wait for that lag in 'freshpipe status', and run 'freshpipe accept-loss %s' first"
-            .formatted(stream.name(), REMOVED_TOPIC_LOSS, stream.name())
-        : null;
+  private static Catalog replaceChanges(Catalog catalog, Map<String, LaterChanges> changesByName) {
+    List<StreamSchema> streams = new ArrayList<>();
+    for (StreamSchema stream : catalog.streams()) {
+      List<String> sources = new ArrayList<>(stream.sources());
+      LaterChanges changes = changesByName.get(stream.name());
+      if (changes == null || !changes.hasTopicChange()) {
+        sources.remove(LaterChanges.SOURCE_NAME);
+      } else if (!sources.contains(LaterChanges.SOURCE_NAME)) {
+        sources.add(LaterChanges.SOURCE_NAME);
+      }
+      streams.add(sources.equals(stream.sources()) ? stream : stream.withSources(sources));
+    }
+    return catalog.withStreams(streams).withLaterChanges(changesByName);
   }
 }

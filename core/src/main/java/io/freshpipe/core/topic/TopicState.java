@@ -1,6 +1,5 @@
 package io.freshpipe.core.topic;
 
-import io.freshpipe.protocol.catalog.StreamTopic;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +29,7 @@ public record TopicState(
     long loadEndTime) {
   // No Kafka topic has this id.
   private static final String UNKNOWN_START_ID = "unknown";
-  static final String UNKNOWN_START_LOSS =
+  private static final String UNKNOWN_START_LOSS =
       "the restored backup lacks the offsets at which 'start: latest' began, so the records from before the restore were skipped";
 
   static final String OTHER_LOSSES_SUFFIX = ", among other losses";
@@ -65,10 +64,9 @@ public record TopicState(
     return new TopicState(key, UNKNOWN_START_ID, Map.of(), Map.of(), UNKNOWN_START_LOSS);
   }
 
-  /** Returns the state of a topic that no reader had claimed when a backup was made. */
-  public static TopicState createUnread(TopicKey key, StreamTopic.Start start) {
-    TopicState state = createUnknownStart(key);
-    return start == StreamTopic.Start.LATEST ? state : state.withLoss(null);
+  /** Returns the state of a topic that starts at offset 0, so that a deleted record is a loss. */
+  public static TopicState createUnread(TopicKey key) {
+    return new TopicState(key, "", Map.of(), Map.of(), null);
   }
 
   public boolean hasUnknownStart() {

@@ -6,12 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.backup.BackupRepository;
-import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.backup.StoredInvalidRecords;
 import io.freshpipe.core.backup.StoredLog;
 import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.objects.ClusterKey;
@@ -24,16 +22,12 @@ import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.split.PartitionSplit;
-import io.freshpipe.core.topic.LaterTopics;
-import io.freshpipe.core.topic.RestoredTopicHold;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicPosition;
 import io.freshpipe.core.topic.TopicState;
-import io.freshpipe.core.topic.TopicStore;
 import io.freshpipe.core.transport.PeerIdentity;
 import io.freshpipe.protocol.catalog.Erasure;
-import io.freshpipe.protocol.catalog.StreamTopic.Start;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.rejected.RejectedEntry;
 import io.freshpipe.protocol.rejected.RejectedRecord;
@@ -149,74 +143,12 @@ class OnlineBackupTest {
   }
 
   @Test
-  void restoreRecordsALossForATopicThatWasAddedAfterTheBackup() throws IOException {
+  void restoreStartsAnUnclaimedTopicAtOffsetZero() throws IOException {
+    original.test.applyPipeline(1, "streams: {payments: {topic: {cluster: main, name: p}}}");
     String id = store.tryBackup(original.test.cluster, List.of(), 8);
-    addTopic();
-    original.runSeconds(3);
-    assertThat(loadNextLoss(restoreCluster(id, 3), "payments", Start.LATEST))
-        .contains("start: latest");
-  }
 
-  @Test
-  void restoreRecordsTheLossOfANewStreamByItsName() throws IOException {
-    String id = store.tryBackup(original.test.cluster, List.of(), 8);
-    String stream = "streams: {%s: {retention: 1d, fields: {card: string}, keys: {card: card}%s}}";
-    original.test.applyPipeline(1, stream.formatted("refunds", ""));
-    original.test.applyPipeline(
-        1, stream.formatted("logins", ", topic: {cluster: main, name: l, start: latest}"));
-    original.runSeconds(3);
-
-    StoreFixture copy = restoreCluster(id, 3);
-
-    assertThat(loadNextLoss(copy, "logins", Start.LATEST)).contains("start: latest");
-    assertThat(loadNextLoss(copy, "logins", Start.EARLIEST)).isNull();
-    assertThat(loadTopic(copy, LaterTopics.createMarkerKey("refunds"))).isNull();
-  }
-
-  @Test
-  void restoreHoldsAFormerTopicForALaterFieldAndReportsItsReplacement() throws IOException {
-    addTopic();
-    String id = store.tryBackup(original.test.cluster, List.of(createTopic(7)), 8);
-    original.test.applyPipeline(
-        1,
-        "streams: {payments: {fields: {card: string, fee: long}, topic: {cluster: main, name: other, start: earliest}}}");
-    original.runSeconds(3);
-
-    StoreFixture copy = restoreCluster(id, 3);
-
-    assertThat(loadTopic(copy, new TopicKey(1, 1)).loss()).contains("[fee]");
-    assertThat(loadNextLoss(copy, "payments", Start.EARLIEST)).contains("had another topic");
-  }
-
-  @Test
-  void restoredTopicIsRemovedOnlyAfterItsLossIsAccepted() throws IOException {
-    addTopic();
-    String id = store.tryBackup(original.test.cluster, List.of(createTopic(7)), 8);
-    AdminCommand removal = new AdminCommand.Apply("streams: {payments: {topic: none}}", 0);
-    assertThat(original.test.runCommand(1, removal).status()).isEqualTo(AdminResult.Status.OK);
-    original.runSeconds(3);
-    StoreFixture copy = restoreCluster(id, 3);
-
-    assertThat(copy.test.runCommand(1, removal).message()).contains("accept-loss payments");
-
-    TopicState state = loadTopic(copy, new TopicKey(1, 1));
-    runTopicCommand(copy, new TopicCommand.AcceptLoss(state.key(), state.loss()));
-    assertThat(copy.test.runCommand(1, removal).status()).isEqualTo(AdminResult.Status.OK);
-  }
-
-  @Test
-  void restoreRecordsALossForATopicThatReplacedAnotherAfterTheBackup() throws IOException {
-    addTopic();
-    String id = store.tryBackup(original.test.cluster, List.of(createTopic(7)), 8);
-    original.test.applyPipeline(
-        1,
-        "streams: {payments: {retention: 35d, fields: {card: string}, keys: {card: card},"
-            + " topic: {cluster: main, name: other, start: latest}}}");
-    original.runSeconds(3);
-    StoreFixture copy = restoreCluster(id, 3);
-    assertThat(loadTopic(copy, new TopicKey(1, 1))).isEqualTo(createTopic(7));
-    assertThat(loadNextLoss(copy, "payments", Start.LATEST))
-        .contains("start: latest", "had another topic");
+    assertThat(loadTopic(restoreCluster(id, 3), new TopicKey(1, 1)))
+        .isEqualTo(TopicState.createUnread(new TopicKey(1, 1)));
   }
 
   @Test
@@ -243,11 +175,6 @@ class OnlineBackupTest {
         1,
         "streams: {payments: {retention: 35d, fields: {card: string}, keys: {card: card},"
             + " topic: {cluster: main, name: p, start: latest}}}");
-  }
-
-  private static String loadNextLoss(StoreFixture cluster, String streamName, Start start) {
-    return LaterTopics.selectLoss(
-        loadTopic(cluster, LaterTopics.createMarkerKey(streamName)), start);
   }
 
   private static TopicState loadTopic(StoreFixture cluster, TopicKey key) {
@@ -409,72 +336,6 @@ class OnlineBackupTest {
     original.store.objects.files.corruptByte(
         ClusterKey.listKeys(store, ClusterKey.Kind.POSITIONS).getLast().format(), 20);
     assertThat(repository.readRestorePoint("latest").topics()).containsExactly(createTopic(10));
-  }
-
-  @Test
-  void restoreHoldsATopicWhoseStreamGotAFieldAfterTheBackup() throws IOException {
-    addTopic();
-    String id = store.tryBackup(original.test.cluster, List.of(createTopic(7)), 8);
-    assertThat(repository.readRestorePoint(id).topics()).containsExactly(createTopic(7));
-    original.test.applyPipeline(
-        1,
-        "streams: {payments: {retention: 35d, fields: {card: string, amount: long}, keys: {card: card},"
-            + " topic: {cluster: main, name: p, start: latest}}}");
-    original.runSeconds(3);
-
-    RestorePoint point = repository.readRestorePoint(id);
-    TopicState held = point.topics().getFirst();
-    assertThat(RestoredTopicHold.findWaitReason(held, point.metadata().catalog().findStream(1), 0))
-        .contains("[amount]");
-    assertThat(
-            RestoredTopicHold.findWaitReason(
-                held, original.test.cluster.getNewestMetadata().catalog().findStream(1), 0))
-        .isNull();
-    assertThat(new TopicStore(List.of(held)).applyCommand(RestoredTopicHold.createRelease(held)))
-        .isEqualTo(createTopic(7));
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void restoreHoldsATopicWhoseStreamGotAKeyAfterTheBackup(boolean isClaimed) throws IOException {
-    addTopic();
-    String id =
-        store.tryBackup(original.test.cluster, isClaimed ? List.of(createTopic(7)) : List.of(), 8);
-    original.test.applyPipeline(
-        1,
-        "streams: {payments: {retention: 35d, fields: {card: string}, keys: {card: card, holder: card},"
-            + " topic: {cluster: main, name: p, start: latest}}}");
-    original.runSeconds(3);
-
-    RestorePoint point = repository.readRestorePoint(id);
-    TopicState held = point.topics().getFirst();
-    assertThat(RestoredTopicHold.findWaitReason(held, point.metadata().catalog().findStream(1), 0))
-        .contains("[card as the key holder]");
-    assertThat(
-            RestoredTopicHold.findWaitReason(
-                held, original.test.cluster.getNewestMetadata().catalog().findStream(1), 0))
-        .isNull();
-  }
-
-  @Test
-  void restoreHoldsATopicWhoseStreamAcceptedUnknownFieldsAfterTheBackup() throws IOException {
-    addTopic();
-    original.test.applyPipeline(1, "streams: {payments: {on_unknown_field: reject}}");
-    original.runSeconds(3);
-    String id = store.tryBackup(original.test.cluster, List.of(createTopic(7)), 8);
-    original.test.applyPipeline(1, "streams: {payments: {on_unknown_field: ignore}}");
-    original.runSeconds(3);
-
-    RestorePoint point = repository.readRestorePoint(id);
-    TopicState held = point.topics().getFirst();
-    assertThat(RestoredTopicHold.findWaitReason(held, point.metadata().catalog().findStream(1), 0))
-        .contains("on_unknown_field: ignore");
-    assertThat(
-            RestoredTopicHold.findWaitReason(
-                held, original.test.cluster.getNewestMetadata().catalog().findStream(1), 0))
-        .isNull();
-    assertThat(new TopicStore(List.of(held)).applyCommand(RestoredTopicHold.createRelease(held)))
-        .isEqualTo(createTopic(7));
   }
 
   @Test

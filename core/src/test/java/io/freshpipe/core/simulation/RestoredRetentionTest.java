@@ -12,8 +12,7 @@ import io.freshpipe.core.objects.ObjectRepair;
 import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.topic.RestoredTopicHold;
-import io.freshpipe.core.topic.TopicState;
-import io.freshpipe.core.topic.TopicStore;
+import io.freshpipe.protocol.catalog.LaterChanges;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.io.IOException;
@@ -89,7 +88,7 @@ class RestoredRetentionTest {
     String id = createTopicBackup();
     runCommand(new AdminCommand.DropView("newest"));
     applyTopicRetention(original, "35d");
-    TopicState held = store.openRepository().readRestorePoint(id).topics().getFirst();
+    LaterChanges held = readLaterChanges(id).get("payments");
 
     try (StoreFixture copy = restoreCluster(id)) {
       assertThat(findWaitReason(held, copy, Duration.ZERO)).contains("retention is now limited");
@@ -103,12 +102,8 @@ class RestoredRetentionTest {
 
       assertThat(findWaitReason(held, copy, Duration.ZERO)).isNull();
       assertThat(writeEvent(copy, createEvent(Duration.ofDays(1)))).isEqualTo(WriteStatus.ACCEPTED);
+      assertThat(copy.test.cluster.getNewestMetadata().catalog().getLaterChanges()).isEmpty();
     }
-    assertThat(
-            new TopicStore(List.of(held))
-                .applyCommand(RestoredTopicHold.createRelease(held))
-                .loss())
-        .isNull();
   }
 
   @ParameterizedTest
@@ -118,8 +113,8 @@ class RestoredRetentionTest {
     String id = createTopicBackup();
     applyTopicRetention(original, "35d");
 
-    assertThat(store.openRepository().readRestorePoint(id).topics()).isEmpty();
-    assertThat(store.openRepository().readRestorePoint("latest").topics()).isEmpty();
+    assertThat(readLaterChanges(id)).isEmpty();
+    assertThat(readLaterChanges("latest")).isEmpty();
   }
 
   @Test
@@ -260,9 +255,13 @@ class RestoredRetentionTest {
     cluster.runSeconds(3);
   }
 
-  private static String findWaitReason(TopicState state, StoreFixture cluster, Duration delay) {
+  private Map<String, LaterChanges> readLaterChanges(String id) throws IOException {
+    return store.openRepository().readRestorePoint(id).metadata().catalog().getLaterChanges();
+  }
+
+  private static String findWaitReason(LaterChanges changes, StoreFixture cluster, Duration delay) {
     return RestoredTopicHold.findWaitReason(
-        state,
+        changes,
         cluster.test.cluster.getNewestMetadata().catalog().findStream("payments"),
         cluster.test.timeline.getWallMillis() + delay.toMillis());
   }

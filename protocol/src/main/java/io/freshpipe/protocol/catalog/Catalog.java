@@ -2,6 +2,7 @@ package io.freshpipe.protocol.catalog;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     useless
  * @param erasures null if there never was one, and in a client's catalog
  * @param evaluationRules null until a view needs them, and in a client's catalog
+ * @param laterChanges by stream name; null if a restore left none, and in a client's catalog
  */
 public record Catalog(
     List<StreamSchema> streams,
@@ -25,7 +27,8 @@ public record Catalog(
     List<DroppedVersion> droppedVersions,
     @Nullable Regrouping regrouping,
     @Nullable Erasures erasures,
-    @Nullable EvaluationRules evaluationRules) {
+    @Nullable EvaluationRules evaluationRules,
+    @Nullable Map<String, LaterChanges> laterChanges) {
   public static final Catalog EMPTY = new Catalog(List.of(), List.of(), 1);
 
   /** The version number that selects a view's active version. */
@@ -49,6 +52,7 @@ public record Catalog(
   }
 
   public Catalog {
+    laterChanges = laterChanges == null || laterChanges.isEmpty() ? null : Map.copyOf(laterChanges);
     nextStreamId =
         Math.max(nextStreamId, streams.isEmpty() ? 1 : streams.get(streams.size() - 1).id() + 1);
     regrouping = regrouping != null && regrouping.isApplicable(views) ? regrouping : null;
@@ -62,7 +66,7 @@ public record Catalog(
 
   /** Creates a catalog in which nothing is shared, and from which nothing was dropped. */
   public Catalog(List<StreamSchema> streams, List<ViewEntry> views, int nextViewId) {
-    this(streams, views, nextViewId, 1, List.of(), List.of(), null, null, null);
+    this(streams, views, nextViewId, 1, List.of(), List.of(), null, null, null, null);
   }
 
   public Catalog withStreams(List<StreamSchema> newStreams) {
@@ -75,7 +79,8 @@ public record Catalog(
         droppedVersions,
         regrouping,
         erasures,
-        evaluationRules);
+        evaluationRules,
+        laterChanges);
   }
 
   public Catalog withDroppedVersions(List<DroppedVersion> newVersions) {
@@ -88,7 +93,8 @@ public record Catalog(
         newVersions,
         regrouping,
         erasures,
-        evaluationRules);
+        evaluationRules,
+        laterChanges);
   }
 
   public Catalog withViews(List<ViewEntry> newViews) {
@@ -101,7 +107,8 @@ public record Catalog(
         droppedVersions,
         regrouping,
         erasures,
-        evaluationRules);
+        evaluationRules,
+        laterChanges);
   }
 
   public Catalog withGroups(List<FeatureGroup> newGroups) {
@@ -114,7 +121,8 @@ public record Catalog(
         droppedVersions,
         regrouping,
         erasures,
-        evaluationRules);
+        evaluationRules,
+        laterChanges);
   }
 
   public Catalog withRegrouping(Regrouping newRegrouping) {
@@ -128,7 +136,8 @@ public record Catalog(
         droppedVersions,
         newRegrouping,
         erasures,
-        evaluationRules);
+        evaluationRules,
+        laterChanges);
   }
 
   public Catalog withErasures(Erasures newErasures) {
@@ -141,7 +150,8 @@ public record Catalog(
         droppedVersions,
         regrouping,
         newErasures,
-        evaluationRules);
+        evaluationRules,
+        laterChanges);
   }
 
   public Catalog withEvaluationRules(EvaluationRules newRules) {
@@ -154,7 +164,26 @@ public record Catalog(
         droppedVersions,
         regrouping,
         erasures,
-        newRules);
+        newRules,
+        laterChanges);
+  }
+
+  public Catalog withLaterChanges(Map<String, LaterChanges> newChanges) {
+    return new Catalog(
+        streams,
+        views,
+        nextViewId,
+        nextStreamId,
+        groups,
+        droppedVersions,
+        regrouping,
+        erasures,
+        evaluationRules,
+        newChanges);
+  }
+
+  public Map<String, LaterChanges> getLaterChanges() {
+    return laterChanges == null ? Map.of() : laterChanges;
   }
 
   public EvaluationRules getEvaluationRules() {

@@ -80,6 +80,7 @@ public final class CatalogCodec {
         input.readVarInt(),
         null,
         null,
+        null,
         null);
   }
 

@@ -3,6 +3,7 @@ package io.freshpipe.protocol.catalog;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param regrouping that of the new catalog
  * @param erasures with only the added entries; null if nothing has changed
  * @param evaluationRules null if they have not changed
+ * @param laterChanges null if they have not changed
  */
 public record CatalogDelta(
     List<StreamSchema> streams,
@@ -30,7 +32,8 @@ public record CatalogDelta(
     int nextStreamId,
     @Nullable Regrouping regrouping,
     @Nullable Erasures erasures,
-    @Nullable EvaluationRules evaluationRules) {
+    @Nullable EvaluationRules evaluationRules,
+    @Nullable Map<String, LaterChanges> laterChanges) {
 
   public static CatalogDelta between(Catalog base, Catalog target) {
     Set<Catalog.DroppedVersion> keptVersions = new HashSet<>(target.droppedVersions());
@@ -54,7 +57,8 @@ public record CatalogDelta(
             : target.getErasures().createDelta(base.getErasures()),
         base.getEvaluationRules().equals(target.getEvaluationRules())
             ? null
-            : target.getEvaluationRules());
+            : target.getEvaluationRules(),
+ base.getLaterChanges().equals(target.getLaterChanges()) ? null : target.getLaterChanges());
   }
 
   public Catalog applyTo(Catalog base) {
@@ -75,7 +79,8 @@ public record CatalogDelta(
             .toList(),
         regrouping,
         erasures == null ? base.erasures() : base.getErasures().applyDelta(erasures),
-        evaluationRules == null ? base.evaluationRules() : evaluationRules);
+        evaluationRules == null ? base.evaluationRules() : evaluationRules,
+ laterChanges == null ? base.laterChanges() : laterChanges);
   }
 
   private static int getViewId(ViewEntry view) {

@@ -139,6 +139,28 @@ public record StreamSchema(
         hasLoweredHorizon);
   }
 
+  public StreamSchema withSources(List<String> newSources) {
+    return new StreamSchema(
+        id,
+        name,
+        retentionMillis,
+        fields,
+        keys,
+        eventIdField,
+        eventTimeField,
+        List.copyOf(newSources),
+        rejectsInvalidBatch,
+        retentionHorizon,
+        firstHorizon,
+        topic,
+        legacyOrder,
+        rejectsUnknownFields,
+        retentionGrowth,
+        minAcceptedTime,
+        retentionSuspension,
+        hasLoweredHorizon);
+  }
+
   /**
    * Returns whether a client with an earlier schema encodes an event incompletely, although it
    * knows all of its names.

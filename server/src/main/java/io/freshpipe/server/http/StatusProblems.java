@@ -10,6 +10,7 @@ import io.freshpipe.core.control.NodeState;
 import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.topic.TopicReaderStatus;
+import io.freshpipe.protocol.catalog.LaterChanges;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Stage;
@@ -255,7 +256,12 @@ final class StatusProblems {
   private void addSource(SourceWatermarks.Status source) {
     String subject = "Source " + source.stream() + "/" + source.source();
     Long ageMillis = source.ageMillis();
-    if (ageMillis == null) {
+    if (source.source().equals(LaterChanges.SOURCE_NAME)) {
+      addProblem(
+          Severity.CRITICAL,
+          "The views of stream %s are stale, since its topic was added, replaced or removed after the restored backup, and records may be missing; apply those changes in order, each once the topic's lag is 0, backfill what was skipped or deleted, then run 'freshpipe accept-loss %s'"
+              .formatted(source.stream(), source.stream()));
+    } else if (ageMillis == null) {
       addProblem(
           Severity.CRITICAL,
           subject

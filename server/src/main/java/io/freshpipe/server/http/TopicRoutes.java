@@ -105,6 +105,10 @@ final class TopicRoutes {
 
   private CompletableFuture<ApiResponse> acceptLoss(ApiRequest request) {
     String name = request.getString("stream");
+    if (node.getCatalog().getLaterChanges().containsKey(name)) {
+      return node.submitCommand(new AdminCommand.AcceptRestoreLoss(name))
+          .thenApply(AdminRoutes::createResponse);
+    }
     StreamSchema stream = node.getCatalog().findStream(name);
     if (stream == null || stream.getTopic().cluster().isEmpty()) {
       throw new ApiException(HttpResponseStatus.NOT_FOUND, "no stream '" + name + "' has a topic");
@@ -140,7 +144,7 @@ final class TopicRoutes {
         stream.getTopic().hasReader()
             ? CompletableFuture.completedFuture(null)
             : submitCommand(
-                new TopicCommand.Start(new TopicState(key, "", Map.of(), Map.of(), null), null));
+                new TopicCommand.Start(TopicState.createUnread(key), null));
     return start
         .thenCompose(_ -> submitCommand(new TopicCommand.AcceptLoss(key, "", schemaIds)))
         .thenApply(

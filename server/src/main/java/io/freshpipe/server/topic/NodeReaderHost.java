@@ -11,6 +11,7 @@ import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.erasure.InvalidRecordEraser;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.protocol.catalog.Erasures;
+import io.freshpipe.protocol.catalog.LaterChanges;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.Response;
@@ -219,6 +220,11 @@ final class NodeReaderHost implements ReaderHost {
   @Override
   public StreamSchema getCurrentStream() {
     return Objects.requireNonNullElse(findCurrentStream(), stream);
+  }
+
+  @Override
+  public @Nullable LaterChanges findLaterChanges() {
+    return Objects.requireNonNull(services.backend().getMetadata()).catalog().getLaterChanges().get(stream.name());
   }
 
   /** Returns the stream in the node's catalog, or null unless it still reads this topic. */

@@ -4,12 +4,14 @@ import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.protocol.catalog.LaterChanges;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.SourceProgress;
 import io.freshpipe.server.format.SchemaPendingException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What a reader needs from its node. Every future completes in time, on any thread. */
 interface ReaderHost {
@@ -42,6 +44,9 @@ interface ReaderHost {
 
   /** Returns the stream in the node's current catalog. */
   StreamSchema getCurrentStream();
+
+  /** Returns the stream's entry in the node's current catalog, or null. */
+  @Nullable LaterChanges findLaterChanges();
 
   /** Returns whether the catalog awaits the end time of the topic's initial load. */
   boolean hasOpenLoad();

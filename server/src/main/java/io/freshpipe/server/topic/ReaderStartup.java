@@ -1,18 +1,15 @@
 package io.freshpipe.server.topic;
 
-import io.freshpipe.core.topic.LaterTopics;
 import io.freshpipe.core.topic.RestoredTopicHold;
 import io.freshpipe.core.topic.TopicCommand;
-import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicPosition;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.core.topic.TopicState.LoadRange;
+import io.freshpipe.protocol.catalog.LaterChanges;
 import io.freshpipe.protocol.catalog.StreamTopic;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Loads a topic's stored state, and creates it if the topic is new to the stream. */
@@ -24,7 +21,6 @@ final class ReaderStartup {
       ReaderContext context, EndOffsetProber prober, long nowNanos) {
     return context
         .submitCommand(new TopicCommand.Load(context.key()))
-        .thenComposeAsync(stored -> releaseHold(context, stored), context.thread())
         .thenComposeAsync(
             stored ->
                 prober
@@ -32,26 +28,30 @@ final class ReaderStartup {
                     .thenComposeAsync(
                         ends -> selectState(context, prober, stored.orElse(null), ends),
                         context.thread()),
-            context.thread());
+            context.thread())
+        .thenComposeAsync(state -> checkHold(context).thenApply(_ -> state), context.thread());
   }
 
-  /** Fails while a restored stream would lose values or events of the topic's unread records. */
-  private static CompletableFuture<Optional<TopicState>> releaseHold(
-      ReaderContext context, Optional<TopicState> stored) {
-    if (stored.isEmpty() || stored.get().loss() == null) {
-      return CompletableFuture.completedFuture(stored);
+  /**
+   * Fails while a restored stream would lose values or events of the topic's unread records. The
+   * start is stored by then, so {@code start: latest} skips no record during the hold.
+   */
+  private static CompletableFuture<?> checkHold(ReaderContext context) {
+    LaterChanges changes = context.host().findLaterChanges();
+    if (changes == null) {
+      return CompletableFuture.completedFuture(null);
     }
     return context
         .host()
         .fetchBarrier()
-        .thenComposeAsync(
+        .thenAcceptAsync(
             barrier -> {
               String waitReason =
                   RestoredTopicHold.findWaitReason(
-                      stored.get(), context.host().getCurrentStream(), barrier.clusterMillis());
-              return waitReason == null
-                  ? context.submitCommand(RestoredTopicHold.createRelease(stored.get()))
-                  : CompletableFuture.failedFuture(new IllegalStateException(waitReason));
+                      changes, context.host().getCurrentStream(), barrier.clusterMillis());
+              if (waitReason != null) {
+                throw new IllegalStateException(waitReason);
+              }
             },
             context.thread());
   }
@@ -97,43 +97,14 @@ final class ReaderStartup {
     // A restore cannot know which start a repeated apply has.
     boolean isComplete =
         stored != null && stored.hasUnknownStart() && context.start() == StreamTopic.Start.EARLIEST;
-    Function<@Nullable String, CompletableFuture<TopicState>> start =
-        loss ->
-            submitStart(
-                context,
-                new TopicState(context.key(), ends.topicId(), ranges, positions, loss),
-                stored == null ? null : stored.topicId());
-    if (stored == null) {
-      return startAfterMarker(context, start);
+    String loss = null;
+    if (stored != null && !isComplete) {
+      loss = stored.topicId().isEmpty() ? stored.loss() : stored.describeReplacementLoss();
     }
-    if (stored.topicId().isEmpty()) {
-      return start.apply(stored.loss());
-    }
-    return start.apply(isComplete ? null : stored.describeReplacementLoss());
-  }
-
-  /** Starts a new topic with the loss that a restore has recorded for its stream's name, if any. */
-  private static CompletableFuture<TopicState> startAfterMarker(
-      ReaderContext context, Function<@Nullable String, CompletableFuture<TopicState>> start) {
-    TopicKey markerKey = LaterTopics.createMarkerKey(context.host().getCurrentStream().name());
-    return context
-        .submitCommand(new TopicCommand.Load(markerKey))
-        .thenComposeAsync(
-            marker -> {
-              String loss =
-                  marker.map(state -> LaterTopics.selectLoss(state, context.start())).orElse(null);
-              CompletableFuture<TopicState> started = start.apply(loss);
-              // The marker ends only if this is all of its loss.
-              return loss == null
-                  ? started
-                  : started.thenComposeAsync(
-                      state ->
-                          context
-                              .submitCommand(new TopicCommand.AcceptLoss(markerKey, loss))
-                              .thenApply(_ -> state),
-                      context.thread());
-            },
-            context.thread());
+    return submitStart(
+        context,
+        new TopicState(context.key(), ends.topicId(), ranges, positions, loss),
+        stored == null ? null : stored.topicId());
   }
 
   private static CompletableFuture<TopicState> submitStart(

@@ -199,7 +199,7 @@ paths:
   /v1/streams/{stream}/topic/loss:
     delete:
       operationId: acceptTopicLoss
-      summary: Accepts that Kafka deleted records of the stream's topic unread, so that its views become fresh without them. Without such a loss, it stores as invalid the records that wait for a missing or unusable schema.
+      summary: Accepts that Kafka deleted records of the stream's topic unread, or that a restore may have skipped some, so that its views become fresh without them. Without such a loss, it stores as invalid the records that wait for a missing or unusable schema.
       parameters:
         - {name: stream, in: path, required: true, schema: {type: string}}
       responses:

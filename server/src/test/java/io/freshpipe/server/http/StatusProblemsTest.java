@@ -9,6 +9,7 @@ import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.control.NodeState;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.split.PartitionSplit;
+import io.freshpipe.protocol.catalog.LaterChanges;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Stage;
@@ -88,6 +89,16 @@ class StatusProblemsTest {
         .filteredOn(problem -> problem.severity() == StatusProblems.Severity.CRITICAL)
         .hasSize(isCritical ? 1 : 0)
         .allMatch(problem -> problem.message().contains("kernel runs, with nodes 1, 2;"));
+  }
+
+  @Test
+  void topicChangeAfterTheBackupNamesItsCommand() {
+    ClusterStatus status = new ClusterStatus("test", 1, 4, 1, null, List.of(), List.of(), List.of());
+    SourceWatermarks.Status source =
+        new SourceWatermarks.Status("payments", LaterChanges.SOURCE_NAME, null, null, true, List.of());
+
+    assertThat(StatusProblems.listProblems(status, List.of(source)).getFirst().message())
+        .contains("after the restored backup", "freshpipe accept-loss payments");
   }
 
   @Test

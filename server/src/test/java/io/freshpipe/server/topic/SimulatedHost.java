@@ -13,6 +13,7 @@ import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.core.topic.TopicStore;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.LaterChanges;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.RoutingTable;
@@ -240,6 +241,11 @@ final class SimulatedHost implements ReaderHost {
   @Override
   public StreamSchema getCurrentStream() {
     return catalog.streams().getFirst();
+  }
+
+  @Override
+  public LaterChanges findLaterChanges() {
+    return catalog.getLaterChanges().get(getCurrentStream().name());
   }
 
   @Override

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.routing.ReceivedBarrier;
 import io.freshpipe.core.pipeline.PipelineCompiler;
-import io.freshpipe.core.topic.RestoredTopicHold;
+import io.freshpipe.core.topic.LaterTopics;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicPosition;
@@ -445,24 +445,16 @@ class TopicSimulationTest {
     Catalog later =
         PipelineCompiler.apply(
                 host.catalog,
-                "streams: {payments: {retention: 1d, fields: {c: long, m: long, a: long}, keys: {card: c, merchant: m}}}",
+                "streams: {payments: {retention: 1d, fields: {c: long, m: long, a: long}, keys: {card: c, merchant: m}, topic: {cluster: main, name: p}}}",
                 0)
             .catalog();
     TopicState state = host.store.listStates().getFirst();
-    TopicKey catalogKey = TopicKey.of(later.streams().getFirst());
-    String hold =
-        RestoredTopicHold.holdTopic(
-                new TopicState(catalogKey, "", Map.of(), Map.of(), null),
-                host.getCurrentStream(),
-                later.streams(),
-                0)
-            .loss();
-    host.store.applyCommand(new TopicCommand.Advance(state.key(), state.topicId(), Map.of(), hold));
+    host.catalog = LaterTopics.recordChanges(host.catalog, List.of(later), 0);
     PARTS.forEach(part -> processes.add(new ReaderProcess(part)));
     time.runFor(4000);
     assertThat(host.store.listStates().getFirst().positions()).isEqualTo(state.positions());
 
-    host.catalog = later;
+    host.catalog = later.withLaterChanges(host.catalog.getLaterChanges());
     time.runFor(4000);
     assertRecovery();
   }

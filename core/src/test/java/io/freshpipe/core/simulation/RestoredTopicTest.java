@@ -1,0 +1,182 @@
+package io.freshpipe.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadStatus;
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.topic.RestoredTopicHold;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.LaterChanges;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Restores of a backup after which the source changed a topic, or a stream that reads one. */
+class RestoredTopicTest {
+  private static final String NEW_STREAM = "retention: 1d, fields: {card: string}, keys: {card: card}";
+
+  private final ObjectStorage storage = StoreFixture.createStorage(false);
+  private final SlowStore store = new SlowStore(storage.store(), () -> {});
+  private final StoreFixture original = new StoreFixture(1, 3, storage, null);
+  private final List<StoreFixture> clusters = new ArrayList<>(List.of(original));
+
+  @AfterEach
+  void closeClusters() {
+    clusters.forEach(StoreFixture::close);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"none, a", "none, a b", "none, a none", "a, b", "a, none", "a, none a"})
+  void topicChangeMakesViewsStaleUntilTheLossIsAccepted(String topic, String laterTopics)
+      throws IOException {
+    applyStream(original, "payments", formatTopic(topic));
+    String id = createBackup(original);
+    for (String laterTopic : laterTopics.split(" ", -1)) {
+      applyStream(original, "payments", formatTopic(laterTopic));
+    }
+    StoreFixture copy = restoreCluster(id);
+
+    // The simulator has no reader, so any topic would make the view stale by itself.
+    applyStream(copy, "payments", formatTopic("none"));
+    assertThat(readStatus(copy)).isNotEqualTo(ReadStatus.FRESH);
+
+    acceptLoss(copy, "payments");
+    assertThat(readStatus(copy)).isEqualTo(ReadStatus.FRESH);
+    assertThat(getCatalog(copy).getLaterChanges()).isEmpty();
+  }
+
+  @Test
+  void changeThatLosesNoRecordNeedsNoStep() throws IOException {
+    applyStream(original, "payments", formatTopic("a"));
+    String id = createBackup(original);
+    applyStream(original, "payments", "on_unknown_field: reject");
+    applyStream(original, "refunds", NEW_STREAM);
+
+    assertThat(readCatalog(id).getLaterChanges()).isEmpty();
+    assertThat(readCatalog("latest").getLaterChanges()).isEmpty();
+  }
+
+  @Test
+  void uploadFromBeforeTheBackupIsNoChange() throws IOException {
+    applyStream(original, "payments", formatTopic("a"));
+    List<String> uploadNames = listMetadataObjects();
+    byte[] upload = store.readObject(uploadNames.getLast());
+    applyStream(original, "payments", formatTopic("b"));
+    String id = createBackup(original);
+    listMetadataObjects().forEach(original.store.objects::deleteObject);
+    store.writeObject(uploadNames.getLast(), upload);
+
+    assertThat(readCatalog(id).getLaterChanges()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "a | fields: {fee: long} | [fee]",
+        "a | keys: {holder: card} | [card as the key holder]",
+        "a | on_unknown_field: ignore | on_unknown_field: ignore",
+        "none | fields: {fee: long} | [fee]",
+        "former | fields: {fee: long} | [fee]"
+      })
+  void topicWaitsForALaterSetting(String topic, String setting, String expectedReason)
+      throws IOException {
+    applyStream(original, "payments", "on_unknown_field: reject, " + formatTopic(topic));
+    String id = createBackup(original);
+    applyStream(original, "payments", formatTopic("a"));
+    applyStream(original, "payments", setting);
+    StoreFixture copy = restoreCluster(id);
+
+    assertThat(findWaitReason(copy, "payments")).contains(expectedReason);
+    applyStream(copy, "payments", formatTopic("a"));
+    assertThat(findWaitReason(copy, "payments")).contains(expectedReason);
+
+    applyStream(copy, "payments", setting);
+    assertThat(findWaitReason(copy, "payments")).isNull();
+    assertThat(getCatalog(copy).getLaterChanges()).hasSize(topic.equals("a") ? 0 : 1);
+  }
+
+  @Test
+  void newStreamGetsItsChangesByNameAlsoAfterASecondRestore() throws IOException {
+    String id = createBackup(original);
+    applyStream(original, "refunds", NEW_STREAM);
+    applyStream(original, "logins", NEW_STREAM + ", " + formatTopic("a"));
+    applyStream(original, "logins", "retention: 7d");
+    StoreFixture copy = restoreCluster(createBackup(restoreCluster(id)));
+
+    applyStream(copy, "logins", NEW_STREAM + ", " + formatTopic("a"));
+    applyStream(copy, "refunds", NEW_STREAM);
+
+    assertThat(findWaitReason(copy, "logins")).contains("longer retention");
+    assertThat(getCatalog(copy).findStream("logins").sources()).contains(LaterChanges.SOURCE_NAME);
+    assertThat(getCatalog(copy).findStream("refunds").sources()).isEmpty();
+    acceptLoss(copy, "logins");
+    assertThat(findWaitReason(copy, "logins")).isNull();
+    assertThat(getCatalog(copy).findStream("logins").sources()).containsExactly("kafka:a");
+  }
+
+  private List<String> listMetadataObjects() {
+    return original.store.objects.listObjects("metadata").stream()
+        .map(object -> object.name())
+        .toList();
+  }
+
+  private static String formatTopic(String name) {
+    return name.equals("none") ? "topic: none" : "topic: {cluster: main, name: " + name + "}";
+  }
+
+  private static void applyStream(StoreFixture cluster, String name, String settings) {
+    runCommand(cluster, new AdminCommand.Apply("streams: {%s: {%s}}".formatted(name, settings), 0));
+  }
+
+  private static void acceptLoss(StoreFixture cluster, String streamName) {
+    runCommand(cluster, new AdminCommand.AcceptRestoreLoss(streamName));
+  }
+
+  private static void runCommand(StoreFixture cluster, AdminCommand command) {
+    AdminResult result = cluster.test.runCommand(1, command);
+    assertThat(result.status()).as(result.message()).isEqualTo(AdminResult.Status.OK);
+    cluster.runSeconds(3);
+  }
+
+  private static ReadStatus readStatus(StoreFixture cluster) {
+    KeyRead read = new KeyRead("totals", 1, StoreFixture.CARDS.getFirst());
+    return cluster.test.readKey(cluster.client, read).status();
+  }
+
+  private static String findWaitReason(StoreFixture cluster, String streamName) {
+    Catalog catalog = getCatalog(cluster);
+    LaterChanges changes = catalog.getLaterChanges().get(streamName);
+    return changes == null
+        ? null
+        : RestoredTopicHold.findWaitReason(
+            changes, catalog.findStream(streamName), cluster.test.timeline.getWallMillis());
+  }
+
+  private static Catalog getCatalog(StoreFixture cluster) {
+    return cluster.test.cluster.getNewestMetadata().catalog();
+  }
+
+  private Catalog readCatalog(String id) throws IOException {
+    return store.openRepository().readRestorePoint(id).metadata().catalog();
+  }
+
+  private String createBackup(StoreFixture cluster) {
+    return store.tryBackup(cluster.test.cluster, List.of(), 8);
+  }
+
+  private StoreFixture restoreCluster(String id) throws IOException {
+    clusters.add(
+        new StoreFixture(
+            clusters.size() + 1, 3, storage, store.openRepository().readRestorePoint(id)));
+    clusters.getLast().runSeconds(5);
+    return clusters.getLast();
+  }
+}

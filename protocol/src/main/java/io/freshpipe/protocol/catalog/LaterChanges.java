@@ -1,0 +1,36 @@
+package io.freshpipe.protocol.catalog;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What a restore found in its source's later catalogs about the streams with one name.
+ *
+ * @param names those of the fields and keys
+ * @param retentionMillis the longest retention
+ * @param minEventTime the earliest event time that was accepted, from the backup's time on
+ * @param hasTopicChange whether a topic was added, replaced or removed. The catalogs have no
+ *     offsets, so the restored cluster cannot verify that it reads every record that its source
+ *     read.
+ */
+public record LaterChanges(
+    List<String> names,
+    boolean ignoresUnknownFields,
+    long retentionMillis,
+    long minEventTime,
+    boolean hasTopicChange) {
+  /**
+   * The entry in {@link StreamSchema#sources} for {@code hasTopicChange}. Nothing reports for it,
+   * so the views are stale with any topic or none. No declared name has a colon.
+   */
+  public static final String SOURCE_NAME = "restore:topics";
+
+  public LaterChanges merge(LaterChanges other) {
+    return new LaterChanges(
+        Stream.concat(names.stream(), other.names.stream()).distinct().toList(),
+        ignoresUnknownFields || other.ignoresUnknownFields,
+        Math.max(retentionMillis, other.retentionMillis),
+        Math.min(minEventTime, other.minEventTime),
+        hasTopicChange || other.hasTopicChange);
+  }
+}
