@@ -6,7 +6,8 @@
 
 **Fix.** Any topic change in the [record of later changes](bug-restored-later-topic-is-not-held.md) makes the views stale until `accept-loss`, with or without a reader.
 A topic of the backup that no reader had claimed made the same assumption. It now starts at offset 0, so that deleted records are a loss.
+The restored catalog can also be newer than the logs. `latest` therefore records a change for a topic that ended after its positions, and `backup create` fails if a topic is removed meanwhile, as it does for a new one.
 
 **Cost.** The operator runs `accept-loss` even if the repeated topic lost nothing, since a catalog has no offsets. An unclaimed topic also reports records that Kafka had deleted before the backup.
 
-**Tests.** `RestoredTopicTest#topicChangeMakesViewsStaleUntilTheLossIsAccepted`, `#changeThatLosesNoRecordNeedsNoStep`, `OnlineBackupTest#restoreStartsAnUnclaimedTopicAtOffsetZero`.
+**Tests.** `RestoredTopicTest#topicChangeMakesViewsStaleUntilTheLossIsAccepted`, `#latestReportsATopicThatEndedAfterItsPositions`, `#changeThatLosesNoRecordNeedsNoStep`, `OnlineBackupTest#restoreStartsAnUnclaimedTopicAtOffsetZero`.

@@ -14,6 +14,7 @@ import io.freshpipe.core.objects.RoleRecord;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.objects.TailPins;
 import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.topic.LaterTopics;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.ClusterHistory;
@@ -315,7 +316,9 @@ public final class BackupRepository {
     BackupWriter.requirePartitionCount(metadata, logs);
     return new RestorePoint(
         store,
-        metadata,
+        metadata.withCatalog(
+            LaterTopics.recordEndedTopics(
+                metadata.catalog(), history.readEarlyTopics(store, completeTime), completeTime)),
         history.readTopics(store, completeTime),
         logs,
         completeTime,

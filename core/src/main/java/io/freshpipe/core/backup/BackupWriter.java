@@ -78,8 +78,8 @@ public final class BackupWriter {
     ClusterMetadata metadata =
         stored.version() > start.metadata().version() ? stored : start.metadata();
     requirePartitionCount(metadata, logs);
-    if (!listTopicKeys(start.metadata()).containsAll(listTopicKeys(metadata))) {
-      throw new ConcurrentChangeException("a stream got a new topic");
+    if (!listTopicKeys(start.metadata()).equals(listTopicKeys(metadata))) {
+      throw new ConcurrentChangeException("a topic was added, replaced or removed");
     }
     boolean hasInvalidRecords = !start.invalidRecords().listUsages().isEmpty();
     if (hasInvalidRecords) {

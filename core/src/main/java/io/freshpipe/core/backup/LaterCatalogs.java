@@ -21,7 +21,8 @@ final class LaterCatalogs {
    * Returns the newest catalogs of the cluster that had {@code restored}, and of its replacements.
    * A descendant without a {@link RoleRecord} is one if it started after the source's end.
    */
-  static List<Catalog> listCatalogs(ObjectStore store, ClusterMetadata restored) throws IOException {
+  static List<Catalog> listCatalogs(ObjectStore store, ClusterMetadata restored)
+      throws IOException {
     HistoryId sourceId = restored.history().getCurrentId();
     List<UploadHistory> histories = UploadHistory.listHistories(store).intact();
     List<Catalog> catalogs = new ArrayList<>();

@@ -74,8 +74,7 @@ public record RestoreAttempt(RestorePoint point, ClusterMetadata metadata) {
           continue;
         }
         RestoreAttempt earlier =
-            selectAttemptOfState(
-                changes.applyTo(point), founding, nodeId, keys);
+            selectAttemptOfState(changes.applyTo(point), founding, nodeId, keys);
         // A replacement needs every change, since its source is gone.
         if (earlier.getFirstId().equals(key.owner())
             && (keys.contains(RestoreRecord.createStartedKey(key.owner()))
@@ -135,7 +134,10 @@ public record RestoreAttempt(RestorePoint point, ClusterMetadata metadata) {
     CHANGES.writeValue(
         point.store(),
         new ClusterKey(ClusterKey.Kind.RESTORE_CHANGES, getFirstId(), point.completeTime()),
-        new Changes(point.metadata().catalog().streams(), point.topics(), point.metadata().catalog().getLaterChanges()));
+        new Changes(
+            point.metadata().catalog().streams(),
+            point.topics(),
+            point.metadata().catalog().getLaterChanges()));
     new RestoreRecord(source.ids(), ancestorIds, readSourceEndMillis(point))
         .writeObject(point.store(), getFirstId(), nodeId);
   }

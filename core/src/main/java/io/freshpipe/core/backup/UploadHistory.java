@@ -173,11 +173,7 @@ public record UploadHistory(ClusterMetadata metadata, List<ClusterKey> positionK
     if (positionKeys.isEmpty()) {
       return List.of();
     }
-    List<ClusterKey> earlyKeys =
-        positionKeys.stream()
-            .filter(key -> key.number() + CLOCK_ERROR_MILLIS <= completeTime)
-            .toList();
-    List<TopicState> earlyStates = readNewestPositions(store, earlyKeys);
+    List<TopicState> earlyStates = readEarlyTopics(store, completeTime);
     return readNewestPositions(store, positionKeys).stream()
         .map(
             newest ->
@@ -192,6 +188,15 @@ public record UploadHistory(ClusterMetadata metadata, List<ClusterKey> positionK
                             Map.of(),
                             newest.loss())))
         .toList();
+  }
+
+  /** Returns the newest positions from before {@code completeTime}. */
+  List<TopicState> readEarlyTopics(ObjectStore store, long completeTime) throws IOException {
+    return readNewestPositions(
+        store,
+        positionKeys.stream()
+            .filter(key -> key.number() + CLOCK_ERROR_MILLIS <= completeTime)
+            .toList());
   }
 
   /** Skips corrupt objects, since earlier positions only repeat more records. */

@@ -65,10 +65,7 @@ final class CommandQueue {
   }
 
   CommandQueue(
-      ControlChannel channel,
-      TaskExecutor executor,
-      NodeTracker tracker,
-      LongSupplier startRound) {
+      ControlChannel channel, TaskExecutor executor, NodeTracker tracker, LongSupplier startRound) {
     this.channel = channel;
     this.executor = executor;
     this.tracker = tracker;
@@ -358,7 +355,8 @@ final class CommandQueue {
     return switch (command) {
       case AdminCommand.Apply apply -> !apply.dryRun();
       case AdminCommand.ViewCommand _, AdminCommand.DropView _, AdminCommand.DropStream _ -> true;
-      case AdminCommand.Erase _, AdminCommand.EndTopicLoad _, AdminCommand.AcceptRestoreLoss _ -> true;
+      case AdminCommand.Erase _, AdminCommand.EndTopicLoad _, AdminCommand.AcceptRestoreLoss _ ->
+          true;
       case AdminCommand.Drain _,
           AdminCommand.SplitPartitions _,
           AdminCommand.CancelSplit _,

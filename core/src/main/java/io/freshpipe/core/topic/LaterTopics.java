@@ -37,6 +37,26 @@ public final class LaterTopics {
     return updateCatalog(restored.withLaterChanges(changesByName), timeMillis);
   }
 
+  /**
+   * Adds a topic change for each of {@code states}, which precede {@code timeMillis}, whose topic
+   * {@code restored} no longer reads. The logs may lack that topic's last records.
+   */
+  public static Catalog recordEndedTopics(
+      Catalog restored, List<TopicState> states, long timeMillis) {
+    Map<String, LaterChanges> changesByName = new HashMap<>(restored.getLaterChanges());
+    for (TopicState state : states) {
+      StreamSchema stream = restored.findStream(state.key().streamId());
+      if (stream != null
+          && !(stream.getTopic().hasReader() && TopicKey.of(stream).equals(state.key()))) {
+        changesByName.merge(
+            stream.name(),
+            RestoredTopicHold.describeStream(stream, timeMillis, true),
+            LaterChanges::merge);
+      }
+    }
+    return replaceChanges(restored, changesByName);
+  }
+
   private static boolean hasSameTopic(StreamSchema stream, StreamSchema later) {
     StreamTopic topic = stream.getTopic();
     return TopicKey.of(stream).equals(TopicKey.of(later))

@@ -151,17 +151,25 @@ class OnlineBackupTest {
         .isEqualTo(TopicState.createUnread(new TopicKey(1, 1)));
   }
 
-  @Test
-  void backupFailsIfAStreamGetsATopicMeanwhile() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupFailsIfAStreamChangesItsTopicMeanwhile(boolean isRemoval) {
+    if (isRemoval) {
+      addTopic();
+    }
     original.writeEvents(1);
     original.runSeconds(3);
-    AtomicBoolean hasTopic = new AtomicBoolean();
+    AtomicBoolean isChanged = new AtomicBoolean();
     SlowStore slowStore =
         new SlowStore(
             storage.store(),
             () -> {
-              if (!hasTopic.getAndSet(true)) {
-                addTopic();
+              if (!isChanged.getAndSet(true)) {
+                if (isRemoval) {
+                  original.test.applyPipeline(1, "streams: {payments: {topic: none}}");
+                } else {
+                  addTopic();
+                }
                 original.runSeconds(3);
               }
             });

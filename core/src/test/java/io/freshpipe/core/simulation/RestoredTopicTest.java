@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadStatus;
+import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.topic.RestoredTopicHold;
+import io.freshpipe.core.topic.TopicKey;
+import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.LaterChanges;
 import java.io.IOException;
@@ -20,7 +23,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Restores of a backup after which the source changed a topic, or a stream that reads one. */
 class RestoredTopicTest {
-  private static final String NEW_STREAM = "retention: 1d, fields: {card: string}, keys: {card: card}";
+  private static final String NEW_STREAM =
+      "retention: 1d, fields: {card: string}, keys: {card: card}";
 
   private final ObjectStorage storage = StoreFixture.createStorage(false);
   private final SlowStore store = new SlowStore(storage.store(), () -> {});
@@ -50,6 +54,23 @@ class RestoredTopicTest {
     acceptLoss(copy, "payments");
     assertThat(readStatus(copy)).isEqualTo(ReadStatus.FRESH);
     assertThat(getCatalog(copy).getLaterChanges()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, 0", "b, 1", "none, 1"})
+  void latestReportsATopicThatEndedAfterItsPositions(String laterTopic, int expectedCount)
+      throws IOException {
+    applyStream(original, "payments", formatTopic("a"));
+    UploadHistory.writePositions(
+        store,
+        original.test.cluster.getNewestMetadata().history(),
+        List.of(TopicState.createUnread(new TopicKey(1, 1))),
+        original.test.timeline.getWallMillis() - 3000);
+    applyStream(original, "payments", formatTopic(laterTopic));
+
+    assertThat(readCatalog("latest").findStream("payments").sources())
+        .filteredOn(LaterChanges.SOURCE_NAME::equals)
+        .hasSize(expectedCount);
   }
 
   @Test

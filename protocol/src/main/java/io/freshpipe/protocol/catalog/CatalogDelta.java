@@ -58,7 +58,7 @@ public record CatalogDelta(
         base.getEvaluationRules().equals(target.getEvaluationRules())
             ? null
             : target.getEvaluationRules(),
- base.getLaterChanges().equals(target.getLaterChanges()) ? null : target.getLaterChanges());
+        base.getLaterChanges().equals(target.getLaterChanges()) ? null : target.getLaterChanges());
   }
 
   public Catalog applyTo(Catalog base) {
@@ -80,7 +80,7 @@ public record CatalogDelta(
         regrouping,
         erasures == null ? base.erasures() : base.getErasures().applyDelta(erasures),
         evaluationRules == null ? base.evaluationRules() : evaluationRules,
- laterChanges == null ? base.laterChanges() : laterChanges);
+        laterChanges == null ? base.laterChanges() : laterChanges);
   }
 
   private static int getViewId(ViewEntry view) {

@@ -143,8 +143,7 @@ final class TopicRoutes {
     CompletableFuture<?> start =
         stream.getTopic().hasReader()
             ? CompletableFuture.completedFuture(null)
-            : submitCommand(
-                new TopicCommand.Start(TopicState.createUnread(key), null));
+            : submitCommand(new TopicCommand.Start(TopicState.createUnread(key), null));
     return start
         .thenCompose(_ -> submitCommand(new TopicCommand.AcceptLoss(key, "", schemaIds)))
         .thenApply(

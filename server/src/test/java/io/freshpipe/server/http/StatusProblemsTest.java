@@ -93,9 +93,11 @@ class StatusProblemsTest {
 
   @Test
   void topicChangeAfterTheBackupNamesItsCommand() {
-    ClusterStatus status = new ClusterStatus("test", 1, 4, 1, null, List.of(), List.of(), List.of());
+    ClusterStatus status =
+        new ClusterStatus("test", 1, 4, 1, null, List.of(), List.of(), List.of());
     SourceWatermarks.Status source =
-        new SourceWatermarks.Status("payments", LaterChanges.SOURCE_NAME, null, null, true, List.of());
+        new SourceWatermarks.Status(
+            "payments", LaterChanges.SOURCE_NAME, null, null, true, List.of());
 
     assertThat(StatusProblems.listProblems(status, List.of(source)).getFirst().message())
         .contains("after the restored backup", "freshpipe accept-loss payments");
