@@ -259,7 +259,7 @@ final class StatusProblems {
     if (source.source().equals(LaterChanges.SOURCE_NAME)) {
       addProblem(
           Severity.CRITICAL,
-          "The views of stream %s are stale, since its topic was added, replaced or removed after the restored backup, and records may be missing; apply those changes in order, each once the topic's lag is 0, backfill what was skipped or deleted, then run 'freshpipe accept-loss %s'"
+          "The views of stream %s are stale, since its topic was added, replaced or removed after the restored backup, and records may be missing; apply those changes in order, each once the source of the former topic is on time, backfill what was skipped or deleted, then run 'freshpipe accept-loss %s'"
               .formatted(source.stream(), source.stream()));
     } else if (ageMillis == null) {
       addProblem(
