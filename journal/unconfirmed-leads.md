@@ -10,11 +10,10 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - A disk from before `accept-loss --object` that returns after the batch may keep that object's records.
 - An invalid record that a producer sends to the Kafka port after an erasure loses only its key fields until the next batch.
 - A late event that is written partially after its erasure's batch, and retried with a new time, stays a later event under the other entity.
-- An erased key's future-dated backfill row gets the copy's log append time under an added key, so it may count there.
 - `openSource` after a stream's recreation discards all holds, also that of an event which a client with an outdated catalog wrote after it.
 - Seen in a mixed cluster with 0.3.0: an upgraded node returned an erased key in another entity's `last`, and the new Python client returned a lower offset later in one call.
+- Seen once: `group_by: trim(card_id || ':' || country)` kept an erased key's count, unmarked, until the batch.
 - `freshpipe test` uses the local JDK's time zone rules.
-- Seen: `explain` gives 0.0 for a request's -0.0, and refuses an `Infinity` group that a decision returned.
 - Seen in a mixed cluster with 0.3.0: a `DUPLICATE` had another `source_time` than its stored copy, and one retry through a 0.3.0 node moved backward.
 
 ## Crash or outage
@@ -27,7 +26,6 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - A change of leader after a long warm-up wait can end a shutdown before a failed peer's removal.
 - Seen under overload: Java calls exceeded their timeouts by up to 7 s, in a client that shared its CPUs with the flood.
 - Seen once: a decision took 4.75 s beside 40 unread answers of 8 MB, on shared CPUs.
-- Seen: `backfill` of a Parquet file with 200 columns exhausts a heap of 384 MB, but not the default. A JSON label that is `null`, or a line with only a form feed, is refused.
 - On heaps from 5.6 GiB, unsealed WAL entries alone can fill the default `disk_reserve`. Writes are then refused.
 - After `finalize-upgrade`, a throttled replay delays the replacement of inexact sums.
 - Seen: with index nodes, nothing was fresh for 100 s after faults in a topic's initial load.
@@ -49,6 +47,7 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - The pause after a count of invalid records is 20 times its duration, including its wait for a worker, which may explain that.
 - The status gives no reason while a rekey's scan of its source is throttled. A write that a rekey holds times out with "no response from the leader".
 - Seen: `accept-loss --object` advises a backfill even if a follower had all of the events.
+- Seen once, on busy CPUs: for 36 s, `PURGING` had only a generic reason. A rebuild that is not throttled has none.
 
 ## Splits, erasures and exports
 

@@ -117,9 +117,9 @@ class BenchCommandTest {
 
   /** Without replays the read-back checks the seeded rows, and with them the seeded history. */
   @ParameterizedTest
-  @CsvSource({"0, 0", "max, 1"})
+  @CsvSource({"0, 8s, 0", "max, 40s, 1"})
   void checksAnswersOnASeededHistory(
-      String replayRate, int minPromotionCount, @TempDir Path directory) throws IOException {
+      String replayRate, String duration, int minPromotionCount, @TempDir Path directory) throws IOException {
     Path workload = directory.resolve("workload.yaml");
     Files.writeString(
         workload,
@@ -138,8 +138,10 @@ class BenchCommandTest {
 
     int exitCode =
         runCommand(
-            "bench --partitions 3 --history-events 2000 --load-factor 0.1 --warm-up 1s --duration 8s --json --replay-rate "
+            "bench --partitions 3 --history-events 2000 --load-factor 0.1 --warm-up 1s --json --replay-rate "
                 + replayRate
+                + " --duration "
+                + duration
                 + " --seeded-history "
                 + template);
 
