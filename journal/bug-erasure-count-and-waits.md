@@ -10,7 +10,7 @@
 
 `status` names each wait, and reads omit the key from its acceptance on.
 
-**The count is a stated limit.** The cluster refuses an erasure once it has 400,000 within the longest retention, which is 10,000 a day for 38 days. Each must be kept while a resend of its events is accepted, and each node rewrites its whole metadata for every change.
+**The count is open**, since a review did not find its limit generous: it allows 1,100 a day with a retention of a year. `ErasureCountTest` has the expected failure. The cluster refuses an erasure once it has 400,000 within the longest retention, which is 10,000 a day for 38 days. Each must be kept while a resend of its events is accepted, and each node rewrites its whole metadata for every change.
 The refusal changes nothing, and names the limit, the oldest erasure and when it leaves. A higher limit needs the erasures in a store of their own.
 
 **Test.** `ErasureCountTest`

@@ -119,7 +119,8 @@ class BenchCommandTest {
   @ParameterizedTest
   @CsvSource({"0, 8s, 0", "max, 40s, 1"})
   void checksAnswersOnASeededHistory(
-      String replayRate, String duration, int minPromotionCount, @TempDir Path directory) throws IOException {
+      String replayRate, String duration, int minPromotionCount, @TempDir Path directory)
+      throws IOException {
     Path workload = directory.resolve("workload.yaml");
     Files.writeString(
         workload,

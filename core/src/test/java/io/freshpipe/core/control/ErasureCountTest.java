@@ -12,6 +12,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class ErasureCountTest {
   private static final int DAILY_COUNT = 10_000;
@@ -28,6 +30,14 @@ class ErasureCountTest {
     assertThat(result.status()).isEqualTo(AdminResult.Status.CONFLICT);
     assertThat(result.message())
         .contains("limit of 400000", "nothing is erased", "1970-01-01T00:00:00.001Z");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The metadata has every erasure until its events expire, and holds 400,000",
+      withExceptions = AssertionFailedError.class)
+  void acceptsErasuresOfNinetyDays() {
+    assertThat(eraseKeyAfter(90 * DAILY_COUNT).status()).isEqualTo(AdminResult.Status.OK);
   }
 
   private static AdminResult eraseKeyAfter(int earlierCount) {
