@@ -46,11 +46,16 @@ public final class ErasedIdSelector {
     // An alias that arrived after the erasure with an earlier time may be a later event's resend.
     final Set<Long> backdatedAliasIds = new HashSet<>();
     final LongStream.Builder laterEventIds = LongStream.builder();
+    // So may another entity's event, after a partial write. Its id is selected only after a retry.
+    final Set<Long> backdatedOtherKeyIds = new HashSet<>();
+    final LongStream.Builder retriedOtherKeyIds = LongStream.builder();
     long maxTimeMillis;
 
-    void selectId(long idHash, boolean isBackdatedAlias) {
-      if (isBackdatedAlias) {
+    void selectId(long idHash, boolean isBackdated, boolean isAlias, boolean isOwnKey) {
+      if (isBackdated && isAlias) {
         backdatedAliasIds.add(idHash);
+      } else if (isBackdated && !isOwnKey) {
+        backdatedOtherKeyIds.add(idHash);
       } else {
         selectedIds.add(idHash);
       }
@@ -125,6 +130,7 @@ public final class ErasedIdSelector {
                   eventId.arrayOffset() + eventId.position(),
                   eventId.remaining()),
               record,
+              binding.fieldIndex() == recordBinding.fieldIndex(),
               !isBackfill && !record.isRetryAlias(),
               stream.keys().stream()
                   .mapToLong(StreamSchema.KeyBinding::rekeyedTime)
@@ -157,6 +163,7 @@ public final class ErasedIdSelector {
       Erasure erasure,
       long idHash,
       FieldValues record,
+      boolean isOwnKey,
       boolean startsResendWindow,
       long rekeyedTime) {
     Candidates candidates =
@@ -166,10 +173,13 @@ public final class ErasedIdSelector {
     long maxCopyTime = RecordTimes.computeMaxCopyTime(record.getTimeMillis());
     long windowEnd = startsResendWindow ? logAppendTime + WINDOW_MILLIS : 0;
     long time = Math.min(record.getTimeMillis(), logAppendTime);
-    boolean isBackdatedAlias = record.isAlias() && logAppendTime > erasureTime;
+    boolean isBackdated = logAppendTime > erasureTime;
     if (time > erasureTime) {
       if (!record.isAlias() && time <= erasureTime + WINDOW_MILLIS) {
         candidates.laterEventIds.add(idHash);
+      }
+      if (record.isAlias() && !isOwnKey) {
+        candidates.retriedOtherKeyIds.add(idHash);
       }
       // A rekey stores covered events under any key, and copies aliases with new log append times.
       if (record.isAlias() && logAppendTime <= Math.max(erasureTime, rekeyedTime) + WINDOW_MILLIS) {
@@ -177,12 +187,12 @@ public final class ErasedIdSelector {
         candidates.maxTimeMillis = Math.max(candidates.maxTimeMillis, maxCopyTime);
       }
     } else if (windowEnd > scanTimeMillis) {
-      candidates.selectId(idHash, isBackdatedAlias);
+      candidates.selectId(idHash, isBackdated, record.isAlias(), isOwnKey);
       candidates.maxTimeMillis =
           Math.max(
               candidates.maxTimeMillis, Math.max(maxCopyTime, windowEnd + MAX_RETRY_LEAD_MILLIS));
     } else if (maxCopyTime > erasureTime) {
-      candidates.selectId(idHash, isBackdatedAlias);
+      candidates.selectId(idHash, isBackdated, record.isAlias(), isOwnKey);
       candidates.maxTimeMillis = Math.max(candidates.maxTimeMillis, maxCopyTime);
     } else if (windowEnd > erasureTime) {
       candidates.closedWindowIds.add(idHash);
@@ -191,7 +201,13 @@ public final class ErasedIdSelector {
 
   private static ErasedEvents createEvents(long erasureId, Candidates candidates) {
     candidates.laterEventIds.build().forEach(candidates.backdatedAliasIds::remove);
+    candidates.backdatedAliasIds.removeAll(candidates.backdatedOtherKeyIds);
     candidates.backdatedAliasIds.forEach(candidates.selectedIds::add);
+    candidates
+        .retriedOtherKeyIds
+        .build()
+        .filter(candidates.backdatedOtherKeyIds::contains)
+        .forEach(candidates.selectedIds::add);
     return new ErasedEvents(
         erasureId,
         candidates.maxTimeMillis,

@@ -34,6 +34,11 @@ public record StoredCopy(
         StoredEvent.UNKNOWN);
   }
 
+  /** Returns the log append time of {@link #event} if it is known, and otherwise the upper bound. */
+  public long selectLogAppendTime() {
+    return event.logAppendTime() == 0 ? maxLogAppendTime : event.logAppendTime();
+  }
+
   /** Returns a copy with equal fields if there is one, and otherwise any. */
   public static @Nullable StoredCopy selectClosest(
       @Nullable StoredCopy left, @Nullable StoredCopy right) {

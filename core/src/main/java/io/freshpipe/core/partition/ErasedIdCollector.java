@@ -66,12 +66,11 @@ public final class ErasedIdCollector {
   /** See {@link ErasedRetries#addDuplicate}. */
   void addDuplicate(RecordCursor record, long logAppendTime, StoredCopy copy) {
     if (reportsRetries()) {
-      long copyTime = copy.event().logAppendTime();
       retries.addDuplicate(
           host.getCatalog(),
           record,
           logAppendTime,
-          copyTime == 0 ? copy.maxLogAppendTime() : copyTime,
+          copy.selectLogAppendTime(),
           copy.isConflict());
     }
   }

@@ -121,6 +121,8 @@ final class WriteAppender {
       } else if (mayHaveSurrogate) {
         fields =
             RecordEraser.forCollectedBatch(host.getCatalog()).eraseLogRecord(cursor, logAppendTime);
+      } else if (closestCopy != null) {
+        fields = selectAliasEraser(closestCopy).replaceErasedFields(cursor);
       }
       RecordCursor record = eraser.encodeRecord(cursor, Objects.requireNonNull(fields));
       StoredCopy copy =
@@ -136,9 +138,10 @@ final class WriteAppender {
           host.getIngestStatistics().addConflict(cursor.getStreamId());
         }
         if (isLive && !copy.hasExactLiveCopy()) {
+          // A surrogate may hide a changed field, and a rekey examines only conflicts for one.
           RecordKind kind =
               RecordKind.selectAliasKind(
-                  copy.isConflict(),
+                  closestCopy.isConflict(),
                   copy.isInResendWindow() || recentIds.isInResendWindow(logAppendTime));
           recentIds.addAlias(cursor.getTimeMillis(), logAppendTime, kind);
           entry.addAlias(record, kind);
@@ -156,6 +159,16 @@ final class WriteAppender {
     }
     recentIds.selectSendTime(0);
     entry.addWrite(write);
+  }
+
+  /**
+   * Returns the erasures that precede the arrival of {@code copy}, and whose batch is requested.
+   * They may cover {@code copy} by its event time, although the resend filter lacks its id.
+   */
+  private RecordEraser selectAliasEraser(StoredCopy copy) {
+    RecordEraser eraser = RecordEraser.forRequestedBatch(host.getCatalog());
+    long maxId = Math.clamp(copy.selectLogAppendTime() - 1, 0, eraser.maxId());
+    return new RecordEraser(eraser.catalog(), maxId, eraser.batchId());
   }
 
   /**

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Erasures before and during a rekey, until their batches are complete. */
 class AddedKeyErasureTest {
@@ -224,6 +225,50 @@ class AddedKeyErasureTest {
 
     assertThat(test.readKey(client, new KeyRead("ips", SURROGATE)).features().getValue("count"))
         .isEqualTo(0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryWithAnotherValueCountsAlthoughAnotherKeyHasAnErasure(boolean isFirstAttemptErased) {
+    writeChangedRetryAndAddKey(isFirstAttemptErased);
+
+    checkUntilErasuresComplete(() -> assertThat(readAmounts()).isEqualTo(List.of(1L)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The alias of a conflict has the surrogate of every key with an erasure",
+      withExceptions = InvariantViolation.class)
+  void changedRetryOfALaterEventHasNoSurrogateUnderTheAddedKey() {
+    writeChangedRetryAndAddKey(/* isFirstAttemptErased= */ false);
+    test.applyPipeline(
+        1,
+        "views: {devices: {version: 1, entity: ip, features: {device: {stream: payments, function: last, value: device, window: 1d}}}}");
+    test.waitUntilReady("devices", 1);
+
+    Object device = test.readKey(client, new KeyRead("devices", IP)).features().getValue("device");
+    if (SURROGATE.equals(device)) {
+      throw new InvariantViolation("erasure", "a later event has the surrogate");
+    }
+    assertThat(device).isEqualTo("d");
+  }
+
+  private void writeChangedRetryAndAddKey(boolean isFirstAttemptErased) {
+    test.runCommand(1, new AdminCommand.Erase("device", "d", true, 1, 2));
+    test.waitUntil(this::areErasuresComplete);
+    for (String ip : List.of("other", IP)) {
+      test.timeline.runFor(2 * SECOND);
+      long eventTime =
+          isFirstAttemptErased && !ip.equals(IP) ? startTime : test.timeline.getWallMillis();
+      Map<String, Object> event =
+          Map.of(
+              "event_id", "p", "event_time", eventTime, "card", "c", "device", "d", "ip", ip,
+              "amount", 1);
+      assertThat(test.writeEvents(client, STREAM, List.of(event)))
+          .allMatch(WriteResult::isAcknowledged);
+    }
+    test.applyPipeline(1, NEW_KEY);
+    test.waitUntilReady("ips", 1);
   }
 
   private void writeUnderEntity(Map<String, Object> event, String entity) {

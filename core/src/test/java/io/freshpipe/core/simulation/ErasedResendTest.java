@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A resend of an erased event stays erased, even if its event time is after the erasure. */
 class ErasedResendTest {
@@ -341,6 +342,120 @@ class ErasedResendTest {
       assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(10L);
       assertThat(cluster.readFeature("merchants", "7", "last_card")).isEqualTo(CARD);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 135", "30000, 0"})
+  void backdatedResendOfAPartialWriteDoesNotEraseALaterEvent(
+      long lagMillis, int batchDelaySeconds) {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      writeLaterEventAndBackdatedResend(cluster, lagMillis);
+      cluster.runSeconds(batchDelaySeconds);
+
+      cluster.eraseKey("card", "unknown", true);
+      cluster.waitUntilComplete();
+
+      assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(10L);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The merchant's records equal those of an erased event that arrived late, and a retry",
+      withExceptions = InvariantViolation.class)
+  void laterEventSurvivesABackdatedResendAndAnUnchangedOne() {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      writeEvent(cluster, writeLaterEventAndBackdatedResend(cluster, 0));
+
+      cluster.eraseKey("card", "unknown", true);
+      cluster.waitUntilComplete();
+
+      if (cluster.readFeature("cards", CARD, "total").equals(0L)) {
+        throw new InvariantViolation("erasure", "the batch deleted the later event");
+      }
+    }
+  }
+
+  @Test
+  void lateEventUnderAnotherEntityAndItsRetryAreErased() throws IOException {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      writeLateEventUnderMerchant(cluster);
+      writeEvent(cluster, createEvent(cluster, "late", 0));
+
+      cluster.eraseKey("card", "unknown", true);
+      cluster.waitUntilComplete();
+
+      assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(0L);
+      assertThat(cluster.findCopies(CARD)).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "At the batch, the merchant's record equals the backdated resend of a later event",
+      withExceptions = InvariantViolation.class)
+  void lateEventUnderAnotherEntityCoversItsRetryAfterTheBatch() {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      writeLateEventUnderMerchant(cluster);
+      cluster.eraseKey("card", "unknown", true);
+      cluster.waitUntilComplete();
+
+      writeEvent(cluster, createEvent(cluster, "late", 0));
+
+      if (cluster.readFeature("cards", CARD, "total").equals(10L)) {
+        throw new InvariantViolation("erasure", "the retry counts as a later event");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateEventThatIsRetriedOnceTheBatchIsRequestedLeavesNoKey(boolean isAfterBatch)
+      throws IOException {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      cluster.postponeBatches();
+      Map<String, Object> lateEvent = createEvent(cluster, "late", 0);
+      cluster.eraseKey("card", CARD, false);
+      writeEvent(cluster, lateEvent);
+      cluster.eraseKey("card", "unknown", true);
+      cluster.test.waitUntil(
+          () ->
+              isAfterBatch
+                  ? cluster.isComplete()
+                  : cluster.getErasures().getResendFilter().collectedId()
+                      == cluster.getErasures().lastId());
+
+      writeEvent(cluster, createEvent(cluster, "late", 0));
+      cluster.waitUntilComplete();
+
+      assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(0L);
+      assertThat(cluster.findCopies(CARD)).isEmpty();
+    }
+  }
+
+  private static void writeLateEventUnderMerchant(ErasureFixture cluster) {
+    cluster.postponeBatches();
+    Map<String, Object> lateEvent = createEvent(cluster, "late", 0);
+    cluster.eraseKey("card", CARD, false);
+    writeUnderEntity(cluster, lateEvent, "merchant");
+  }
+
+  /** Returns the event. Its resend is dated {@code lagMillis} before the erasure's second. */
+  private static Map<String, Object> writeLaterEventAndBackdatedResend(
+      ErasureFixture cluster, long lagMillis) {
+    cluster.postponeBatches();
+    cluster.test.timeline.runFor(
+        (1050 - cluster.test.timeline.getWallMillis() % 1000) * Timeline.MILLISECOND);
+    cluster.eraseKey("card", CARD, false);
+    Map<String, Object> event = createEvent(cluster, "later", 0);
+    long secondStart = (long) event.get("event_time") / 1000 * 1000;
+    assertThat(secondStart).isLessThan(cluster.getErasures().lastId());
+    writeUnderEntity(cluster, event, "card");
+    Map<String, Object> resend = new HashMap<>(event);
+    resend.put("event_time", secondStart - lagMillis);
+    writeEvent(cluster, resend);
+    assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(10L);
+    return event;
   }
 
   private static void assertRetryIsErased(ErasureFixture cluster, int laterCount) {
