@@ -1,0 +1,12 @@
+# An added key omitted a changed retry if another key of the event had an erasure
+
+**Found by** an independent tester (a model). A device was erased. A later event of that device was retried with a new time and another address, and then the address became a key. The second address counted 0.
+
+**Cause.** A stored copy may have a surrogate, so a leader reports no conflict for a record with an erased key. It also stored the alias as no conflict, and a rekey turns only conflicts into events.
+
+**Fix.** The alias is stored as a conflict whenever the fields' hashes differ. The rekey compares the added key's values itself, so a difference that is only the surrogate adds no event. The write's answer is unchanged.
+
+**What remains.** The alias has the surrogate although its event may be later than the erasure, since duplicate detection does not return the copy's event time. The added key counts the retry, with the surrogate in that field.
+Keeping the key instead would store it for the changed retry of an erased event. Aliases that were stored before the fix keep their kind.
+
+**Tests.** `AddedKeyErasureTest#retryWithAnotherValueCountsAlthoughAnotherKeyHasAnErasure`. `#changedRetryOfALaterEventHasNoSurrogateUnderTheAddedKey` is an expected failure.
