@@ -9,4 +9,7 @@
 **What remains.** The alias has the surrogate although its event may be later than the erasure, since duplicate detection does not return the copy's event time. The added key counts the retry, with the surrogate in that field.
 Keeping the key instead would store it for the changed retry of an erased event. Aliases that were stored before the fix keep their kind.
 
-**Tests.** `AddedKeyErasureTest#retryWithAnotherValueCountsAlthoughAnotherKeyHasAnErasure`. `#changedRetryOfALaterEventHasNoSurrogateUnderTheAddedKey` is an expected failure.
+**Cost.** An alias with the first key's surrogate is copied from the next key. If two retries have the new value, and only one has that next key, both now count, like [a retry with another first key](bug-added-key-differs-after-resends.md#open).
+Among 401 random histories beside a stream that always had the key, the fixes of this and the [backdated resend](bug-backdated-resend-erases-later-event.md) corrected 36, and this changed 2 to a wrong count.
+
+**Tests.** `AddedKeyErasureTest#retryWithAnotherValueCountsAlthoughAnotherKeyHasAnErasure`. `#changedRetryOfALaterEventHasNoSurrogateUnderTheAddedKey` and `#twoChangedRetriesWithDifferentKeysCountOnceUnderTheAddedKey` are expected failures.

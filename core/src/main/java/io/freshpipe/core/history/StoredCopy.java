@@ -34,7 +34,9 @@ public record StoredCopy(
         StoredEvent.UNKNOWN);
   }
 
-  /** Returns the log append time of {@link #event} if it is known, and otherwise the upper bound. */
+  /**
+   * Returns the log append time of {@link #event} if it is known, and otherwise the upper bound.
+   */
   public long selectLogAppendTime() {
     return event.logAppendTime() == 0 ? maxLogAppendTime : event.logAppendTime();
   }

@@ -67,11 +67,7 @@ public final class ErasedIdCollector {
   void addDuplicate(RecordCursor record, long logAppendTime, StoredCopy copy) {
     if (reportsRetries()) {
       retries.addDuplicate(
-          host.getCatalog(),
-          record,
-          logAppendTime,
-          copy.selectLogAppendTime(),
-          copy.isConflict());
+          host.getCatalog(), record, logAppendTime, copy.selectLogAppendTime(), copy.isConflict());
     }
   }
 

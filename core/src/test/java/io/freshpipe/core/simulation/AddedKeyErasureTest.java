@@ -253,6 +253,42 @@ class AddedKeyErasureTest {
     assertThat(device).isEqualTo("d");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The device's alias has the card's surrogate, so the rekey copies it from both keys",
+      withExceptions = InvariantViolation.class)
+  void twoChangedRetriesWithDifferentKeysCountOnceUnderTheAddedKey() {
+    test.runCommand(1, new AdminCommand.Erase("card", "c", true, 1, 2));
+    test.waitUntil(this::areErasuresComplete);
+    for (Map<String, String> fields :
+        List.of(
+            Map.of("device", "d", "ip", "other"),
+            Map.of("ip", IP),
+            Map.of("device", "d", "ip", IP))) {
+      test.timeline.runFor(2 * SECOND);
+      Map<String, Object> event = new HashMap<>(fields);
+      event.putAll(
+          Map.of(
+              "event_id",
+              "p",
+              "event_time",
+              test.timeline.getWallMillis(),
+              "card",
+              "c",
+              "amount",
+              1));
+      assertThat(test.writeEvents(client, STREAM, List.of(event)))
+          .allMatch(WriteResult::isAcknowledged);
+    }
+    test.applyPipeline(1, NEW_KEY);
+    test.waitUntilReady("ips", 1);
+
+    if (readAmounts().equals(List.of(1L, 1L))) {
+      throw new InvariantViolation("rekey", "both retries count");
+    }
+    assertThat(readAmounts()).isEqualTo(List.of(1L));
+  }
+
   private void writeChangedRetryAndAddKey(boolean isFirstAttemptErased) {
     test.runCommand(1, new AdminCommand.Erase("device", "d", true, 1, 2));
     test.waitUntil(this::areErasuresComplete);
@@ -262,8 +298,18 @@ class AddedKeyErasureTest {
           isFirstAttemptErased && !ip.equals(IP) ? startTime : test.timeline.getWallMillis();
       Map<String, Object> event =
           Map.of(
-              "event_id", "p", "event_time", eventTime, "card", "c", "device", "d", "ip", ip,
-              "amount", 1);
+              "event_id",
+              "p",
+              "event_time",
+              eventTime,
+              "card",
+              "c",
+              "device",
+              "d",
+              "ip",
+              ip,
+              "amount",
+              1);
       assertThat(test.writeEvents(client, STREAM, List.of(event)))
           .allMatch(WriteResult::isAcknowledged);
     }

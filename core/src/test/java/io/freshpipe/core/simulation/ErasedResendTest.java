@@ -361,7 +361,8 @@ class ErasedResendTest {
 
   @Test
   @ExpectedToFail(
-      value = "The merchant's records equal those of an erased event that arrived late, and a retry",
+      value =
+          "The merchant's records equal those of an erased event that arrived late, and a retry",
       withExceptions = InvariantViolation.class)
   void laterEventSurvivesABackdatedResendAndAnUnchangedOne() {
     try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
