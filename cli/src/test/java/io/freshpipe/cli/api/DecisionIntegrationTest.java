@@ -334,10 +334,12 @@ final class DecisionIntegrationTest extends SharedClusterTest {
             derived: {inverse: 1 / request.rate}
         """);
     for (int size = -1; size <= 1; size++) {
-      ObjectNode quote = createPayment("q" + size, now, "zero").put("rate", -0.0).put("size", size);
-      JsonNode result = decideOnEvent("quotes", quote, "quote_sizes");
-      assertThat(result.at("/features/inverse").asString()).isEqualTo("-Infinity");
       for (String rate : List.of("-0.0", "-0", "-0e3")) {
+        ObjectNode quote = createPayment("q" + size + rate, now, "zero").put("size", size);
+        quote.putRawValue("rate", new RawValue(rate));
+        JsonNode result = decideOnEvent("quotes", quote, "quote_sizes");
+        assertThat(result.at("/features/inverse").asString())
+            .isEqualTo(rate.equals("-0") ? "Infinity" : "-Infinity");
         ObjectNode query =
             ((ObjectNode) result.deepCopy()).retain("view", "key", "offset", "evaluated_at");
         query.putObject("request").putRawValue("rate", new RawValue(rate));

@@ -11,7 +11,7 @@ import tools.jackson.core.util.JsonParserDelegate;
 
 /**
  * Returns a negative zero in the object {@code request} as a {@link NumberLiteral}, since a tree's
- * integers and decimals have no signed zero.
+ * decimals have no signed zero. The integer {@code -0} is 0, as in an event.
  */
 final class NegativeZeroParser extends JsonParserDelegate {
   private static final Pattern NEGATIVE_ZERO = Pattern.compile("-[0.]+([eE].*)?");
@@ -42,10 +42,8 @@ final class NegativeZeroParser extends JsonParserDelegate {
   }
 
   private boolean isNegativeZeroInRequest() {
-    JsonToken token = super.currentToken();
     TokenStreamContext context = streamReadContext();
-    return token != null
-        && token.isNumeric()
+    return super.currentToken() == JsonToken.VALUE_NUMBER_FLOAT
         && context.inObject()
         && "request".equals(context.getParent().currentName())
         && NEGATIVE_ZERO.matcher(getString()).matches();
