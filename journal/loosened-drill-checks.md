@@ -31,4 +31,4 @@ No run on these CPUs had only fresh decisions. In the quietest 160 s of the paus
 
 At 15 bursts a second, all 1,500 were exact through 12 faults. At the full 40, the clients and three new nodes saturated the CPUs, and a payment had no answer after 20 calls, which fails the drill.
 With more calls allowed, almost no burst completed for 35 s. The backlog then cleared, and the same CPUs took over twice that rate. No result was wrong.
-The shares of the nodes' compilers and of the Python client's timed-out attempts were not isolated, and the drill has not run at its full rate on more CPUs.
+The shares of the nodes' compilers and of the Python client's timed-out attempts were not isolated. On eight CPUs, the drill [passes at its full rate](drills-on-0.4.0.md).

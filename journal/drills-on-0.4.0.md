@@ -1,0 +1,63 @@
+# The drills on 0.4.0
+
+**Problem.** Most [drills](../docs/development/drills.md) had not run since 0.3.0, and the [restored checks](loosened-drill-checks.md) of `bursts` and `object-store` had never passed.
+
+**Conditions.** Every run is listed. The build was d1746ce8, and 0.3.0 is 9ba58001 with its own drills. The nodes, the load and the tools shared 4 or 8 CPUs of a 32-vCPU machine;
+two runs on 4 CPUs usually ran side by side. Other work kept the other CPUs busy, and samples showed up to 15% steal time. Each load factor was chosen before its run. No drill was changed.
+
+No load that finished had a violation, and no node exited unless a drill stopped it or failed its disk.
+
+## Runs of d1746ce8
+
+A dash means that the drill sets its own load.
+
+| drill | CPUs | factor | result |
+| --- | --- | --- | --- |
+| `bursts` | 8 | 1 | Passed. 9,998 of 10,000 bursts had no exception, through 28 faults. |
+| `object-store` | 4 | 0.1 | **Failed** only `every decision is fresh`; see below. |
+| `one-node` | 4 | 0.1 | **Failed** `every decision is fresh`: 81 of 27,072 were late, 73 before the first fault and 8 during a restart. The longest acknowledgment gap was 454 ms. |
+| `dead-peer` | 4 | - | Passed. Writes resumed after 9 to 11 s, and after 35 s with both survivors killed. |
+| `corruption` | 4 | 0.25 | Passed. Ready after 27 s (WAL), 27 s (bases and segments) and 58 s (all killed). |
+| `full-disk` | 4 | 0.25 | **Aborted**; see below. |
+| `full-disk` | 8 | 1 | Passed. With all disks full, two WALs stalled after 24 s, and the nodes were ready 1.5 s after space was freed. |
+| `failed-sync` | 4 | 0.25 | **Failed** `the load outlasts the faults`: the restarts took 44 and 13 s, of 50 s of load. |
+| `failed-sync`, beside 0.3.0 | 4 | 0.25 | **Failed** the same check, with 30 and 18 s. |
+| `metadata-outage` | 8 | - | Passed. A write to 430 keys took 0.59 s. |
+| `full-id-table` | 8 | - | Passed. Ids peaked at 12.4 MiB, and 114,466 events were acknowledged. |
+| `write-overload` | 8, nodes on 6 | - | Passed. Peak 167,375 events/s, then 188,100 and 182,925. |
+| `paced-overload` | 8 | - | Passed. Peak 6,731 events/s, then 6,188 and 6,331. |
+| `memory` | 4 | 0.25 | **Failed** `the load outlasts the faults`: the replays took 170 s, of 150 s of load. So the growth phase had no load. |
+| `slow-clients` | 4 | 0.1 | Passed, with 5 of 21,571 decisions late. |
+| `overload` | 4 | - | Passed. No decision was fresh, and the generator was up to 13 s late. |
+| `split-faults` | 4 | 0.05 | **Failed** `the load outlasts the faults`: they took 190 s, of 180 s of load. All three splits finished, and no write was refused. |
+| `training` | 4 | - | Passed. 1,000,000 rows and no difference, through 16 faults. |
+| `scale` | 4 | 0.05 | Passed. The faults ended 0.1 s before the load. |
+
+`membership` was not run.
+
+## Runs of 0.3.0
+
+| drill | CPUs | factor | result |
+| --- | --- | --- | --- |
+| `one-node` | 4 | 0.1 | **Failed** the same check: 7 of 26,725 decisions were late, all in the first second. |
+| `failed-sync` | 4 | 0.25 | Passed, with restarts of 23 and 20 s. |
+| `failed-sync`, beside d1746ce8 | 4 | 0.25 | **Failed** the same check, with 28 and 19 s. |
+| `memory` | 4 | 0.25 | **Failed** the same check: the replays took 166 s. |
+| `full-id-table` | 4 | - | Passed. Ids peaked at 12.6 MiB, and 127,461 events were acknowledged. |
+
+The first runs of `failed-sync` suggested a regression, with 3,321 late decisions against 77. Side by side, d1746ce8 had 390 and 0.3.0 had 1,679,
+and one node of each used 37.6 and 36.5 CPU-seconds in 40 s. So the machine's load differs more between runs than the builds do, and the counts of `one-node` rank neither build.
+
+## `object-store`
+
+Of 172,673 decisions, 1,472 were late. All but 3 came before or after the pause, while replays read from the store and the four CPUs were saturated.
+The 11 refused writes were all late events during the pause, and the load outlasted the faults. Both restores counted each event once, and `latest` lost 0.9 s.
+They took 273 and 270 s, and `cluster up` waits 300 s. The drill has not run on more CPUs, and 0.3.0 was not compared.
+
+The node that had been down for 90 s logged 7 failed builds with `the object store has no object`. With the drill's `local_history` of 30 s, a replaced object is deleted after 30 s,
+which is the likely cause. The builds are retried, and no node logged a damaged object.
+
+## `full-disk` at a quarter of the load
+
+Only one WAL stalled, 68 s after all disks were full. Meanwhile the load promoted a version. That returns 503 while two replicas cannot store the catalog,
+and `freshpipe bench` exits after 60 s of such answers. With no load, no second WAL stalled, and the drill timed out. It needs its full load.
