@@ -24,6 +24,9 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - Seen: with two lost objects, one `accept-loss --object` waits until the other is accepted.
 - A single event or Snappy block above the free heap times out instead of being refused.
 - A change of leader after a long warm-up wait can end a shutdown before a failed peer's removal.
+- A renamed `wal.damaged-ID` directory that cannot be deleted may keep erasures from completing.
+- Seen on saturated CPUs: in a loaded upgrade, nodes were unready for over 90 s three times. Three rekeys took over 40 s; one's holds timed out and started again.
+- Seen once: with heaps of 200 MiB, HTTP writes waited 9 s for request memory.
 - Seen under overload: Java calls exceeded their timeouts by up to 7 s, in a client that shared its CPUs with the flood.
 - Seen once: a decision took 4.75 s beside 40 unread answers of 8 MB, on shared CPUs.
 - On heaps from 5.6 GiB, unsealed WAL entries alone can fill the default `disk_reserve`. Writes are then refused.
@@ -48,6 +51,7 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - The status gives no reason while a rekey's scan of its source is throttled. A write that a rekey holds times out with "no response from the leader".
 - Seen: `accept-loss --object` advises a backfill even if a follower had all of the events.
 - Seen once, on busy CPUs: for 36 s, `PURGING` had only a generic reason. A rebuild that is not throttled has none.
+- Seen: a computed group that is invalid for the event's stream gives HTTP 503, although no retry can succeed.
 
 ## Splits, erasures and exports
 
