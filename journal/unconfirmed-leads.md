@@ -7,6 +7,8 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - Seen: on data from before 0.2.0, an added key counts a whole-second row and its live copy once where other keys count two, and a retry that was a `DUPLICATE` counts after the upgrade.
 - After a reset, a topic's stored position has no leader epoch until it advances, so a second truncation while no reader runs may go unnoticed.
 - A cold copy has no later catalog, so its topics are read at once, without later fields, keys or a longer retention.
+- A restore sees only the newest later catalogs, so a setting that was changed and changed back holds no topic.
+- A restored cluster that is rolled back to 0.3.0 before its pipeline is applied again holds no topic, and keeps the source `restore:topics` until it is upgraded.
 - A disk from before `accept-loss --object` that returns after the batch may keep that object's records.
 - An invalid record that a producer sends to the Kafka port after an erasure loses only its key fields until the next batch.
 - A late event that is written partially after its erasure's batch, and retried with a new time, stays a later event under the other entity.
@@ -51,6 +53,7 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - The status gives no reason while a rekey's scan of its source is throttled. A write that a rekey holds times out with "no response from the leader".
 - Seen: `accept-loss --object` advises a backfill even if a follower had all of the events.
 - Seen once, on busy CPUs: for 36 s, `PURGING` had only a generic reason. A rebuild that is not throttled has none.
+- Seen: a held topic shows a lag of 0 in `status`, beside its problem.
 - Seen: a computed group that is invalid for the event's stream gives HTTP 503, although no retry can succeed.
 
 ## Splits, erasures and exports
