@@ -259,8 +259,11 @@ final class RekeyCopy {
             .map(this::createEvent)
             .filter(Objects::nonNull)
             .toList();
+    long addedTime = Objects.requireNonNull(stream.findKey(range.entityId())).addedTime();
     events.stream()
-        .filter(event -> event.origin().kind().isAlias())
+        .filter(
+            event ->
+                event.origin().kind().mayAffectCopies(event.origin().logAppendTime(), addedTime))
         .forEach(alias -> aliasFilter.addEventId(alias.openSource()));
     conflicts.findKinds(
         events.stream().filter(this::mayChangeKind).toList(),

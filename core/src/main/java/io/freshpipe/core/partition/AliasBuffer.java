@@ -14,11 +14,12 @@ import java.util.List;
  */
 final class AliasBuffer {
   private final List<ByteWriter> entries = new ArrayList<>();
-  private final RecordKind kind;
+  private final RecordBatch.Options options = new RecordBatch.Options();
   private int recordCount;
 
-  AliasBuffer(RecordKind kind) {
-    this.kind = kind;
+  AliasBuffer(RecordKind kind, long lagMillis) {
+    options.kind = kind;
+    options.lagMillis = lagMillis;
   }
 
   void addRecord(RecordCursor record) {
@@ -35,7 +36,8 @@ final class AliasBuffer {
       int count =
           Math.min(WriteQueue.MAX_ENTRY_RECORDS, recordCount - i * WriteQueue.MAX_ENTRY_RECORDS);
       RecordBatch batch =
-          RecordBatch.create(log.getLastOffset() + 1, count, logAppendTime, kind, entries.get(i));
+          RecordBatch.create(
+              log.getLastOffset() + 1, count, logAppendTime, false, options, entries.get(i));
       log.getGroup().propose(batch.payload());
     }
   }

@@ -2,6 +2,7 @@ package io.freshpipe.core.partition;
 
 import static io.freshpipe.protocol.record.RecordTimes.RESEND_WINDOW_MILLIS;
 
+import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.erasure.ErasedFields;
 import io.freshpipe.core.erasure.ErasedIdSelector;
 import io.freshpipe.core.erasure.MaskedAliases;
@@ -21,7 +22,8 @@ import java.util.Objects;
 /**
  * Appends one write of a rekey's copies. A copy is a duplicate only by its event time, since its
  * first key has already applied the resend window. A live event's copy is live, and has an earlier
- * log append time than its entry, which gives it the original's order time and resend window.
+ * log append time than its entry, which gives it the original's order time and resend window. From
+ * feature level 4, so has the copy of an alias that starts a resend window.
  *
  * <p>An alias can arrive before its event, from another key or after a failed write, so it never
  * makes an event a duplicate.
@@ -33,10 +35,12 @@ final class CopyAppender {
   private final RecordEraser eraser;
   private final RecordEraser batchEraser;
   private final MaskedAliases maskedAliases;
+  private final boolean allowsLaggedAliases;
   private final RecordCursor record = new RecordCursor();
 
   CopyAppender(PartitionLog log, PartitionHost host, OrderCaps orderCaps, PendingWrite write) {
     this.write = write;
+    allowsLaggedAliases = host.getFeatureLevel() >= FeatureLevels.FOURTH;
     eraser = RecordEraser.forAllErasures(host.getCatalog());
     Erasures erasures = host.getCatalog().getErasures();
     batchEraser = RecordEraser.forCollectedBatch(host.getCatalog());
@@ -113,7 +117,11 @@ final class CopyAppender {
     }
     write.duplicates.checkRecord(index, recentCopy, entry.logAppendTime, write.request, false);
     if (origin.kind().isAlias() && (stored == null || !stored.hasExactLiveCopy())) {
-      addAlias(copy, origin);
+      if (allowsLaggedAliases && !origin.kind().matchesOnlyItsTime()) {
+        addLaggedAlias(copy, origin);
+      } else {
+        addAlias(copy, origin);
+      }
     }
   }
 
@@ -139,6 +147,13 @@ final class CopyAppender {
     }
   }
 
+  /** Adds an alias whose resend window ends with that of its original. */
+  private void addLaggedAlias(RecordCursor copy, RecordOrigin origin) {
+    long logAppendTime = Math.clamp(roundLogAppendTime(origin), 1, entry.logAppendTime);
+    recentIds.addAlias(record.getTimeMillis(), logAppendTime, entry.logAppendTime, origin.kind());
+    entry.addAlias(copy, origin.kind(), logAppendTime);
+  }
+
   private void addEvent(RecordCursor copy, RecordOrigin origin, boolean isErased) {
     long leadMillis = entry.selectCopyLead(origin, isErased);
     // Only a live copy can keep the log append time by which its erasure covers it.
@@ -147,7 +162,8 @@ final class CopyAppender {
         isBackfill ? entry.logAppendTime : selectLogAppendTime(origin, isErased, leadMillis);
     recentIds.selectOffset(entry.getNextOffset(), logAppendTime == entry.logAppendTime);
     if (logAppendTime < entry.logAppendTime) {
-      recentIds.addLaggedRecord(record.getTimeMillis(), logAppendTime, entry.logAppendTime);
+      recentIds.addLaggedRecord(
+          record.getTimeMillis(), logAppendTime, entry.logAppendTime, RecordKind.EVENT);
     } else {
       recentIds.addRecord(
           record.getTimeMillis(), !isBackfill, logAppendTime, RecordBatch.NO_BATCH_ID);
@@ -164,14 +180,18 @@ final class CopyAppender {
     if (isErased) {
       return Math.clamp(origin.logAppendTime(), 1, entry.logAppendTime);
     }
-    long roundedTime =
-        origin.logAppendTime() <= computeMaxExpiredTime()
-            ? computeMaxExpiredTime()
-            : origin.logAppendTime() / 1000 * 1000 + 999;
     long minOrderCap = origin.isCapped() ? origin.orderCap() : record.getTimeMillis() + 1;
     long time = minOrderCap - leadMillis;
     return Math.clamp(
-        origin.isCapped() ? time : Math.max(time, roundedTime), 1, entry.logAppendTime);
+        origin.isCapped() ? time : Math.max(time, roundLogAppendTime(origin)),
+        1,
+        entry.logAppendTime);
+  }
+
+  private long roundLogAppendTime(RecordOrigin origin) {
+    return origin.logAppendTime() <= computeMaxExpiredTime()
+        ? computeMaxExpiredTime()
+        : origin.logAppendTime() / 1000 * 1000 + 999;
   }
 
   /**

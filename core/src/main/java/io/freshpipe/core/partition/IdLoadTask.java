@@ -40,7 +40,10 @@ final class IdLoadTask implements SlicedTask<RecentIds> {
           ids.selectOffset(batch.firstOffset() + i, /* hasExactTime= */ false);
           ids.selectIdentity(cursor);
           ids.addLaggedRecord(
-              cursor.getTimeMillis(), batch.recordLogAppendTime(), batch.logAppendTime());
+              cursor.getTimeMillis(),
+              batch.recordLogAppendTime(),
+              batch.logAppendTime(),
+              batch.kind());
         } else {
           ids.bufferRecord(
               cursor,

@@ -9,9 +9,10 @@ import io.freshpipe.protocol.record.RecordKind;
 import io.freshpipe.protocol.record.RecordOrigin;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.EnumMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** The records of an entry that is not yet in the log. It lasts for one step of the event loop. */
 final class OpenEntry {
@@ -24,8 +25,13 @@ final class OpenEntry {
   private final List<PendingWrite> writes = new ArrayList<>();
   private final ByteWriter records;
   private final RecordBatch.Options options = new RecordBatch.Options();
-  private final Map<RecordKind, AliasBuffer> aliasesByKind = new EnumMap<>(RecordKind.class);
+  private final Map<AliasHeader, AliasBuffer> aliasesByHeader = new TreeMap<>(AliasHeader.ORDER);
   private int recordCount;
+
+  private record AliasHeader(RecordKind kind, long lagMillis) {
+    static final Comparator<AliasHeader> ORDER =
+        Comparator.comparing(AliasHeader::kind).thenComparingLong(header -> -header.lagMillis());
+  }
 
   OpenEntry(
       PartitionLog log,
@@ -116,7 +122,14 @@ final class OpenEntry {
   }
 
   void addAlias(RecordCursor record, RecordKind kind) {
-    aliasesByKind.computeIfAbsent(kind, AliasBuffer::new).addRecord(record);
+    addAlias(record, kind, logAppendTime);
+  }
+
+  void addAlias(RecordCursor record, RecordKind kind, long recordLogAppendTime) {
+    long lagMillis = logAppendTime - recordLogAppendTime;
+    aliasesByHeader
+        .computeIfAbsent(new AliasHeader(kind, lagMillis), _ -> new AliasBuffer(kind, lagMillis))
+        .addRecord(record);
   }
 
   /** Adds a write whose records have all been added, or found to be duplicates. */
@@ -128,7 +141,7 @@ final class OpenEntry {
   /** Appends the remaining records, and moves the writes to {@code commitQueue}. */
   void close(WriteDeque commitQueue) {
     appendToLog();
-    aliasesByKind.values().forEach(aliases -> aliases.appendToLog(log, logAppendTime));
+    aliasesByHeader.values().forEach(aliases -> aliases.appendToLog(log, logAppendTime));
     // A duplicate's first copy is at or below the log's end, so a write waits for that to commit.
     for (PendingWrite write : writes) {
       write.index = log.getGroup().getLastIndex();

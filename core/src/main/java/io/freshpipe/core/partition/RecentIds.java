@@ -77,6 +77,10 @@ final class RecentIds {
   private static final long LIVE_FLAG = 1L << 24;
   private static final long RETRY_FLAG = 1L << 23;
   private static final long PACKED_FLAG = 1L << 22;
+
+  /** Marks the backfill slot of a live record. Only a live slot can be packed. */
+  private static final long LAGGED_FLAG = PACKED_FLAG;
+
   private static final long SECONDS_MASK = PACKED_FLAG - 1;
   private static final int TAG_BITS = RecordBatch.BATCH_TAG_BITS;
 
@@ -120,6 +124,8 @@ final class RecentIds {
   private long slotHashHigh;
   private long slotHashLow;
   private long ignoredHashBits;
+  private long backfillSlotTime;
+  private boolean readsLaggedFlag;
   private int fieldsHash;
   private long sendTime;
   private long offset;
@@ -283,19 +289,24 @@ final class RecentIds {
 
   /**
    * Returns the closest copy of the selected record, which arrives at {@code nowMillis}, or null.
+   * The backfill slot of a lagged record is no exact live copy here, since a rekey also stores an
+   * erased backfill row as a lagged record.
    */
   @Nullable StoredCopy findCopy(long eventTime, boolean isLive, long nowMillis) {
+    readsLaggedFlag = false;
     return findCopySince(Long.MIN_VALUE, eventTime, isLive, nowMillis);
   }
 
   /**
-   * Like the other overload, for the selected {@code record}. It skips the copies that have expired
-   * by {@code catalog}, and takes a former encoding of the record for no conflict.
+   * Returns the closest copy of the selected {@code record}, which is not erased. It skips the
+   * copies that have expired by {@code catalog}, and takes a former encoding of the record for no
+   * conflict.
    */
   @Nullable StoredCopy findCopy(
       RecordCursor record, boolean isLive, long nowMillis, Catalog catalog) {
     long eventTime = record.getTimeMillis();
-    StoredCopy copy = findCopy(eventTime, isLive, nowMillis);
+    readsLaggedFlag = true;
+    StoredCopy copy = findCopySince(Long.MIN_VALUE, eventTime, isLive, nowMillis);
     StreamSchema stream = copy == null ? null : catalog.findStream(record.getStreamId());
     if (stream == null) {
       return copy;
@@ -360,6 +371,7 @@ final class RecentIds {
     } else {
       selectBucketHash(eventTime / TIME_BUCKET_MILLIS);
       slotHashHigh ^= Math.floorMod(eventTime, TIME_BUCKET_MILLIS);
+      backfillSlotTime = eventTime;
     }
   }
 
@@ -404,7 +416,7 @@ final class RecentIds {
                 new StoredCopy(
                     isConflict,
                     needsExactAge ? event.logAppendTime() : getTimeMillis(slots[slot + 1]),
-                    isLive(slots[slot + 1]) && hasEventTime(slots[slot + 1], eventTime),
+                    isExactLiveCopy(slots[slot + 1], eventTime),
                     batchId,
                     isEvent,
                     /* isInResendWindow= */ false,
@@ -412,6 +424,16 @@ final class RecentIds {
       }
     }
     return copy;
+  }
+
+  /** Returns whether a slot with the selected hash is of a live record at {@code eventTime}. */
+  private boolean isExactLiveCopy(long fields, long eventTime) {
+    return isLive(fields)
+        ? hasEventTime(fields, eventTime)
+        : readsLaggedFlag
+            && (fields & LAGGED_FLAG) != 0
+            && ignoredHashBits == 0
+            && backfillSlotTime == eventTime;
   }
 
   private StoredEvent decodeEvent(long detail, long fields) {
@@ -507,19 +529,34 @@ final class RecentIds {
   }
 
   void addAlias(long eventTime, long logAppendTime, RecordKind kind) {
+    addAlias(eventTime, logAppendTime, logAppendTime, kind);
+  }
+
+  void addAlias(long eventTime, long logAppendTime, long entryTime, RecordKind kind) {
     fieldsHash = FieldHasher.applyKind(fieldsHash, kind);
-    addLiveRecord(eventTime, logAppendTime, kind);
+    if (logAppendTime < entryTime) {
+      addLaggedRecord(eventTime, logAppendTime, entryTime, kind);
+    } else {
+      addLiveRecord(eventTime, logAppendTime, kind);
+    }
   }
 
   void addLiveRecord(long eventTime, long logAppendTime, RecordKind kind) {
-    int tag = kind.isConflict() ? CONFLICT_TAG : RecordBatch.NO_BATCH_ID;
     addSlot(
         eventTime,
         /* isLive= */ true,
         logAppendTime,
-        tag,
-        kind.matchesOnlyItsTime(),
+        selectTag(kind),
+        selectFlags(kind),
         kind.isAlias());
+  }
+
+  private static int selectTag(RecordKind kind) {
+    return kind.isConflict() ? CONFLICT_TAG : RecordBatch.NO_BATCH_ID;
+  }
+
+  private static long selectFlags(RecordKind kind) {
+    return kind.matchesOnlyItsTime() ? RETRY_FLAG : 0;
   }
 
   void addRecord(long eventTime, boolean isLive, long logAppendTime) {
@@ -527,22 +564,22 @@ final class RecentIds {
   }
 
   void addRecord(long eventTime, boolean isLive, long logAppendTime, int batchId) {
-    addSlot(
-        eventTime, isLive, logAppendTime, batchId, /* isRetryAlias= */ false, /* isAlias= */ false);
+    addSlot(eventTime, isLive, logAppendTime, batchId, /* flags= */ 0, /* isAlias= */ false);
   }
 
   /**
    * Adds a live record of an entry with a later log append time. A backfill slot lasts until that
    * entry is sealed, and a live slot has a recent record's resend window.
    */
-  void addLaggedRecord(long eventTime, long logAppendTime, long entryTime) {
+  void addLaggedRecord(long eventTime, long logAppendTime, long entryTime, RecordKind kind) {
     long previousHorizonMillis = horizonMillis;
-    addRecord(eventTime, /* isLive= */ false, entryTime);
+    addSlot(
+        eventTime, /* isLive= */ false, entryTime, selectTag(kind), LAGGED_FLAG, kind.isAlias());
     if (hasTwoSlots(eventTime, logAppendTime, entryTime)) {
       // The live slot covers the record until the horizon passes it, so current events need no
       // history lookups.
       horizonMillis = previousHorizonMillis;
-      addRecord(eventTime, /* isLive= */ true, logAppendTime);
+      addLiveRecord(eventTime, logAppendTime, kind);
     }
   }
 
@@ -557,7 +594,7 @@ final class RecentIds {
       boolean isLive,
       long logAppendTime,
       int batchId,
-      boolean isRetryAlias,
+      long flags,
       boolean isAlias) {
     if (logAppendTime < evictionLimit.sealedBeforeMillis()) {
       // The limit was an idle log's, and this record is not sealed.
@@ -569,7 +606,7 @@ final class RecentIds {
         && logAppendTime <= liveCounts.throughTime()) {
       liveCounts.countsBySecond().merge(logAppendTime / 1000, 1L, Long::sum);
     }
-    if (isRetryAlias) {
+    if (flags == RETRY_FLAG) {
       selectRetrySlotHash(eventTime);
       minRetryTime = Math.min(minRetryTime, eventTime);
       maxRetryTime = Math.max(maxRetryTime, eventTime);
@@ -598,7 +635,7 @@ final class RecentIds {
             | (isPacked ? PACKED_FLAG : 0)
             | (slotHashLow & HASH_MASK)
             | (isLive ? LIVE_FLAG : 0)
-            | (isRetryAlias ? RETRY_FLAG : 0)
+            | flags
             | (seconds & SECONDS_MASK);
     details[shardIndex][slot / SLOT_LONGS] =
         (offset << OFFSET_SHIFT)
@@ -654,7 +691,7 @@ final class RecentIds {
           bufferedLiveFlags[i],
           bufferedLogAppendTimes[i],
           bufferedBatchIds[i],
-          bufferedKinds[i].matchesOnlyItsTime(),
+          selectFlags(bufferedKinds[i]),
           bufferedKinds[i].isAlias());
     }
     bufferedCount = 0;
@@ -666,20 +703,23 @@ final class RecentIds {
     futureTimes.addRecord(eventTime, logAppendTime);
   }
 
-  /** Removes the selected record, whose entry has left the log. */
-  void discardRecord(long eventTime) {
+  /**
+   * Removes the selected record, whose entry has left the log. An event and its alias can have
+   * slots with the same hash and event time.
+   */
+  void discardRecord(long eventTime, boolean isAlias) {
     selectSlotHash(eventTime, /* isLive= */ true);
-    if (tryDiscardSlot(eventTime, /* isLive= */ true)) {
+    if (tryDiscardSlot(eventTime, /* isLive= */ true, isAlias)) {
       return;
     }
     selectRetrySlotHash(eventTime);
-    if (!tryDiscardSlot(eventTime, /* isLive= */ true)) {
+    if (!tryDiscardSlot(eventTime, /* isLive= */ true, isAlias)) {
       selectSlotHash(eventTime, /* isLive= */ false);
-      tryDiscardSlot(eventTime, /* isLive= */ false);
+      tryDiscardSlot(eventTime, /* isLive= */ false, isAlias);
     }
   }
 
-  private boolean tryDiscardSlot(long eventTime, boolean isLive) {
+  private boolean tryDiscardSlot(long eventTime, boolean isLive, boolean isAlias) {
     int shardIndex = getShardIndex(slotHashLow);
     long[] slots = shards[shardIndex];
     if (slots.length == 0) {
@@ -688,7 +728,9 @@ final class RecentIds {
     for (int slot = getHomeSlot(slotHashHigh, slots);
         slots[slot] != 0;
         slot = getNextSlot(slot, slots)) {
-      if (matchesIdentity(slots, slot) && (!isLive || hasEventTime(slots[slot + 1], eventTime))) {
+      if (matchesIdentity(slots, slot)
+          && ((details[shardIndex][slot / SLOT_LONGS] & ALIAS_FLAG) != 0) == isAlias
+          && (!isLive || hasEventTime(slots[slot + 1], eventTime))) {
         slots[slot] = 0;
         usedSlotCounts[shardIndex]--;
         for (slot = getNextSlot(slot, slots); slots[slot] != 0; slot = getNextSlot(slot, slots)) {

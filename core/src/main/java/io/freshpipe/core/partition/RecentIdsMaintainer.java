@@ -136,10 +136,10 @@ final class RecentIdsMaintainer {
     RecentIds ids = getTable();
     while (ids != null && cursor.next()) {
       ids.selectIdentity(cursor);
-      ids.discardRecord(cursor.getTimeMillis());
+      ids.discardRecord(cursor.getTimeMillis(), cursor.isAlias());
       if (RecentIds.hasTwoSlots(
           cursor.getTimeMillis(), batch.recordLogAppendTime(), batch.logAppendTime())) {
-        ids.discardRecord(cursor.getTimeMillis());
+        ids.discardRecord(cursor.getTimeMillis(), cursor.isAlias());
       }
     }
   }

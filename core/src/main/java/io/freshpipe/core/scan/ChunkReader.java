@@ -267,9 +267,12 @@ final class ChunkReader implements Closeable {
 
   private static boolean hasSelectedKind(ScanPass pass, StreamSchema stream, FieldValues record) {
     return switch (pass.getQuery().kind()) {
-      case ALIASES -> isCopiedAlias(stream, record);
+      case ALIASES -> mayAffectCopies(stream, record);
       case REKEYED_EVENTS ->
-          pass.selectsAllRecords() || isEvent(stream, record) || isCopiedAlias(stream, record);
+          pass.selectsAllRecords()
+              || isEvent(stream, record)
+              || record.getKind() == RecordKind.ALIAS
+              || mayAffectCopies(stream, record);
       default -> isEvent(stream, record);
     };
   }
@@ -279,13 +282,11 @@ final class ChunkReader implements Closeable {
         .isEvent(record.getKind(), record.getTimeMillis());
   }
 
-  private static boolean isCopiedAlias(StreamSchema stream, FieldValues record) {
-    // Any other alias matches its event by time, so only its resend window matters.
-    long windowEndTime = record.getLogAppendTimeMillis() + RecordTimes.RESEND_WINDOW_MILLIS;
-    return record.getKind().matchesOnlyItsTime()
-        || record.getKind().isConflict()
-        || (record.isAlias()
-            && stream.keys().stream()
-                .anyMatch(key -> key.isRekeying() && key.addedTime() <= windowEndTime));
+  private static boolean mayAffectCopies(StreamSchema stream, FieldValues record) {
+    long minAddedTime = Long.MAX_VALUE;
+    for (StreamSchema.KeyBinding key : stream.keys()) {
+      minAddedTime = key.isRekeying() ? Math.min(minAddedTime, key.addedTime()) : minAddedTime;
+    }
+    return record.getKind().mayAffectCopies(record.getLogAppendTimeMillis(), minAddedTime);
   }
 }

@@ -3,6 +3,7 @@ package io.freshpipe.core.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import io.freshpipe.protocol.record.RecordKind;
 import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -91,7 +92,7 @@ class RecentIdsTest {
   void forgetsRecordWhoseEntryWasDiscarded() {
     selectIdentity("c-1", "p-1");
     ids.addRecord(NOW, true, NOW);
-    ids.discardRecord(NOW);
+    ids.discardRecord(NOW, /* isAlias= */ false);
 
     assertThat(containsCopy(NOW, true, NOW)).isFalse();
   }
@@ -135,7 +136,7 @@ class RecentIdsTest {
     }
     for (int i = 0; i < recordCount; i += 3) {
       selectIdentity("c-1", "p-" + i);
-      ids.discardRecord(NOW);
+      ids.discardRecord(NOW, /* isAlias= */ false);
     }
 
     for (int i = 0; i < recordCount; i++) {
@@ -166,7 +167,7 @@ class RecentIdsTest {
     for (int i = 0; i < 2 * windowCount; i++) {
       ids.setEvictionLimit(new RecentIds.EvictionLimit(NOW + i - 1000, NOW + i));
       selectIdentity("c-1", "p-" + i);
-      ids.addLaggedRecord(NOW + i - 2000, NOW + i - 2000, NOW + i);
+      ids.addLaggedRecord(NOW + i - 2000, NOW + i - 2000, NOW + i, RecordKind.EVENT);
       assertThat(ids.needsHistoryLookup(NOW + i - 100_000)).isFalse();
       int earlierIndex = Math.max(0, i - 100_000);
       selectIdentity("c-1", "p-" + earlierIndex);
@@ -179,9 +180,21 @@ class RecentIdsTest {
   }
 
   @Test
+  void discardingALaggedAliasKeepsItsBackfillRow() {
+    long eventTime = NOW - 200_000;
+    selectIdentity("c-1", "p-1");
+    ids.addRecord(eventTime, false, NOW);
+    ids.addAlias(eventTime, eventTime, NOW, RecordKind.ALIAS);
+
+    ids.discardRecord(eventTime, /* isAlias= */ true);
+
+    assertThat(ids.findCopy(eventTime, false, NOW).hasEvent()).isTrue();
+  }
+
+  @Test
   void unsealedCopyOutlastsItsResendWindow() {
     selectIdentity("c-1", "p-1");
-    ids.addLaggedRecord(NOW - 100_000, NOW - 100_000, NOW);
+    ids.addLaggedRecord(NOW - 100_000, NOW - 100_000, NOW, RecordKind.EVENT);
 
     ids.setEvictionLimit(new RecentIds.EvictionLimit(NOW, NOW + 60_000));
     for (int i = 0; i < 32; i++) {
@@ -225,7 +238,7 @@ class RecentIdsTest {
       assertThat(ids.findCopy(eventTime, true, NOW + 200_000).batchId()).isEqualTo(i + 1);
       assertThat(containsCopy(eventTime + 1, true, NOW + 200_000)).isEqualTo(eventTime % 1000 == 0);
       assertThat(containsCopy(eventTime + (1 << 19), true, NOW + 200_000)).isFalse();
-      ids.discardRecord(eventTime);
+      ids.discardRecord(eventTime, /* isAlias= */ false);
     }
   }
 
@@ -292,7 +305,7 @@ class RecentIdsTest {
     for (int i = 0; i < 6000; i++) {
       selectIdentity("c-1", "p-" + i, i + i % 2);
       assertThat(ids.findCopy(NOW, true, NOW).isConflict()).isEqualTo(i % 2 == 1);
-      ids.discardRecord(NOW);
+      ids.discardRecord(NOW, /* isAlias= */ false);
     }
   }
 

@@ -47,7 +47,7 @@ class RepeatedBackfillIdTest {
     aliases.addLiveRecord(NOW + 999, NOW, RecordKind.RETRY_ALIAS);
     assertThat(aliases.findCopy(NOW, false, NOW)).isNotNull();
     assertThat(aliases.findCopy(NOW + 998, true, NOW)).isNull();
-    aliases.discardRecord(NOW + 999);
+    aliases.discardRecord(NOW + 999, /* isAlias= */ true);
     assertThat(aliases.findCopy(NOW, false, NOW)).isNull();
 
     long totalBytes = aliases.getMemoryBytes();
@@ -59,7 +59,7 @@ class RepeatedBackfillIdTest {
   @Test
   void discardingOneRowKeepsTheOthers() {
     for (int i = 0; i < ROW_COUNT; i += 2) {
-      ids.discardRecord(NOW - 2L * i - 1);
+      ids.discardRecord(NOW - 2L * i - 1, /* isAlias= */ false);
     }
 
     for (int i = 0; i < ROW_COUNT; i++) {

@@ -174,9 +174,6 @@ class RekeyLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An alias's copy has the log append time of the rekey, so its window starts again",
-      withExceptions = AssertionFailedError.class)
   void reusedIdCountsAfterTheWindowOfACopiedAlias() {
     startCluster(3, 1);
     writeRow(1, Map.of("card", "c"));
@@ -191,9 +188,53 @@ class RekeyLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An old copy has the slot of a backfill row, so its exact resend starts a window",
-      withExceptions = AssertionFailedError.class)
+  void reusedIdCountsAfterAnExactResendOfAnOldAlias() {
+    startCluster(3, 1);
+    writeRow(1, Map.of("card", "c"));
+    writeEvent(1, Map.of("card", "c"));
+    test.timeline.runFor(130 * SECOND);
+    addKeyAndReadAmounts();
+    writeEvent(1, Map.of("card", "c"));
+
+    writeEvent(1, Map.of("card", "c", "event_time", startTime + 130_000, "amount", 2));
+
+    assertThat(readAmounts()).isEqualTo(List.of(2L, 1L));
+  }
+
+  @Test
+  void firstLiveCopyAtAWholeSecondStartsAResendWindow() {
+    startCluster(3, 1);
+    writeEvent(3, Map.of("card", "c", "ip", "other", "event_time", startTime - 5000));
+    writeEvent(1, Map.of("card", "c"));
+    writeEvent(2, Map.of("card", "c", "event_time", startTime - 1));
+    test.timeline.runFor(130 * SECOND);
+    addKeyAndReadAmounts();
+    writeEvent(1, Map.of("card", "c", "event_time", startTime - 1));
+    writeEvent(2, Map.of("card", "c"));
+
+    writeEvent(1, Map.of("card", "c", "event_time", startTime + 130_000));
+    writeEvent(2, Map.of("card", "c", "event_time", startTime + 130_000));
+
+    assertThat(readAmounts()).isEqualTo(List.of(1L, 2L));
+  }
+
+  @Test
+  void retryOfTheLiveCopyOfAnErasedRowDoesNotCount() {
+    startCluster(3, 1);
+    test.applyPipeline(
+        1, "streams: {logins: {retention: 35d, fields: {ip: string}, keys: {ip: ip}}}");
+    writeRow(1, Map.of("card", "c"));
+    test.runCommand(1, new AdminCommand.Erase("ip", "ip-1", false, 1, 2));
+    test.timeline.runFor(130 * SECOND);
+    addKeyAndReadAmounts();
+    writeEvent(1, Map.of("card", "c"));
+
+    writeEvent(1, Map.of("card", "c", "event_time", test.timeline.getWallMillis()));
+
+    assertThat(readAmounts()).isEqualTo(List.of());
+  }
+
+  @Test
   void reusedIdCountsAfterAnExactResendOfAnOldCopy() {
     startCluster(3, 1);
     writeEvent(1, Map.of("card", "c"));
@@ -204,6 +245,18 @@ class RekeyLimitsTest {
     writeEvent(1, Map.of("card", "c", "event_time", startTime + 130_000, "amount", 2));
 
     assertThat(readAmounts()).isEqualTo(List.of(2L, 1L));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The search for a retry's first attempt covers only 250 s of event time",
+      withExceptions = AssertionFailedError.class)
+  void retryOfALateEventWithAnotherValueCountsForThatValue() {
+    startCluster(3, 1);
+    writeEvent(1, Map.of("card", "c", "ip", "other", "event_time", startTime - 300_000));
+    writeEvent(1, Map.of("card", "c"));
+
+    assertThat(addKeyAndReadAmounts()).isEqualTo(List.of(1L));
   }
 
   @Test

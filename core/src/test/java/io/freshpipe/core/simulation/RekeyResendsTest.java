@@ -17,6 +17,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares an added key with a stream that always had it, after random reuses of event ids. */
 class RekeyResendsTest {
@@ -81,6 +83,49 @@ class RekeyResendsTest {
       writeToBothStreams(client, events, /* isBackfill= */ false);
     }
 
+    assertEqualAmounts(client);
+  }
+
+  /** After the restart, each leader has loaded the copies' ids from its log. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendWindowsOutlastTheRekey(boolean restartsNodes) {
+    test.applyPipeline(1, REFERENCE_PIPELINE);
+    test.waitUntilReady("reference", 1);
+    SimulatedClient client = test.connectClient();
+    long startTime = test.timeline.getWallMillis();
+    long rowTime = startTime / 1000 * 1000 - 999;
+    List<Map<String, ?>> lastEvents = new ArrayList<>();
+    IntStream.range(0, ID_COUNT).forEach(id -> lastEvents.add(createEvent(id, rowTime, 0)));
+    writeToBothStreams(client, lastEvents.subList(0, ID_COUNT / 2), /* isBackfill= */ true);
+    for (int step = 1; step <= STEP_COUNT + 2; step++) {
+      if (step == STEP_COUNT) {
+        test.applyPipeline(1, NEW_KEY);
+        test.waitUntilReady("ips", 1);
+        if (restartsNodes) {
+          test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+          test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+        }
+      }
+      long stepTime = startTime + 1000L * step * STEP_SECONDS;
+      test.timeline.runFor((stepTime - test.timeline.getWallMillis()) * Timeline.MILLISECOND);
+      List<Map<String, ?>> events = new ArrayList<>();
+      for (int id = 0; id < ID_COUNT; id++) {
+        int choice = random.nextInt(3);
+        if (choice == 0) {
+          lastEvents.set(id, createEvent(id, rowTime + step * 2000L, step));
+        }
+        if (choice < 2) {
+          events.add(lastEvents.get(id));
+        }
+      }
+      writeToBothStreams(client, events, /* isBackfill= */ false);
+    }
+
+    assertEqualAmounts(client);
+  }
+
+  private void assertEqualAmounts(SimulatedClient client) {
     for (int id = 0; id < ID_COUNT; id++) {
       for (String value : VALUES) {
         String ip = value + id;

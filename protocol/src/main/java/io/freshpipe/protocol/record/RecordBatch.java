@@ -13,7 +13,7 @@ import io.freshpipe.protocol.ByteWriter;
  * @param batchId the positive id that a client gives all attempts of one backfill batch, or {@link
  *     #NO_BATCH_ID}
  * @param recordLogAppendTime that of its records. It is below {@code logAppendTime} only for a
- *     rekey's copies of live events, and for future-dated records from a56d9d96
+ *     rekey's copies of live records, and for future-dated records from a56d9d96
  * @param orderCap the order time of each live record whose event time is not lower
  * @param kind that of its records
  * @param hasBatchTags whether the header ends with each live record's {@link #computeBatchTag}

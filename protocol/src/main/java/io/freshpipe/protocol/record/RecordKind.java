@@ -54,6 +54,16 @@ public enum RecordKind {
     return this == CONFLICT_ALIAS || this == FIRST_CONFLICT_ALIAS;
   }
 
+  /**
+   * Returns whether this is an alias that can change how a key from {@code keyAddedTime} stores
+   * other records. Any other alias matches its event by time, and its resend window has ended.
+   */
+  public boolean mayAffectCopies(long logAppendTime, long keyAddedTime) {
+    return matchesOnlyItsTime()
+        || isConflict()
+        || (isAlias() && keyAddedTime <= logAppendTime + RecordTimes.RESEND_WINDOW_MILLIS);
+  }
+
   /** Returns whether this is an alias that starts no resend window. */
   public boolean matchesOnlyItsTime() {
     return this == RETRY_ALIAS || this == CONFLICT_ALIAS;
