@@ -32,6 +32,7 @@ A dash means that the drill sets its own load.
 | `split-faults` | 4 | 0.05 | **Failed** `the load outlasts the faults`: they took 190 s, of 180 s of load. All three splits finished, and no write was refused. |
 | `training` | 4 | - | Passed. 1,000,000 rows and no difference, through 16 faults. |
 | `scale` | 4 | 0.05 | Passed. The faults ended 0.1 s before the load. |
+| `upgrade` | 4 | 0.05 | **Failed** only `every decision is fresh`: 10 of 65,004 were late, all while node 2 was rolled back. 0.3.0 was not compared. |
 
 `membership` was not run.
 
@@ -44,6 +45,8 @@ A dash means that the drill sets its own load.
 | `failed-sync`, beside d1746ce8 | 4 | 0.25 | **Failed** the same check, with 28 and 19 s. |
 | `memory` | 4 | 0.25 | **Failed** the same check: the replays took 166 s. |
 | `full-id-table` | 4 | - | Passed. Ids peaked at 12.6 MiB, and 127,461 events were acknowledged. |
+| `split-faults` | 4 | 0.05 | Passed: the faults took 174 s. One run of each build does not exclude a regression. |
+| `full-disk` | 4 | 0.25 | Passed. With all disks full, two WALs stalled after 0.8 s. |
 
 The first runs of `failed-sync` suggested a regression, with 3,321 late decisions against 77. Side by side, d1746ce8 had 390 and 0.3.0 had 1,679,
 and one node of each used 37.6 and 36.5 CPU-seconds in 40 s. So the machine's load differs more between runs than the builds do, and the counts of `one-node` rank neither build.
@@ -60,4 +63,5 @@ which is the likely cause. The builds are retried, and no node logged a damaged 
 ## `full-disk` at a quarter of the load
 
 Only one WAL stalled, 68 s after all disks were full. Meanwhile the load promoted a version. That returns 503 while two replicas cannot store the catalog,
-and `freshpipe bench` exits after 60 s of such answers. With no load, no second WAL stalled, and the drill timed out. It needs its full load.
+and `freshpipe bench` exits after 60 s of such answers. With no load, no second WAL stalled, and the drill timed out.
+0.3.0 passed at that load. A WAL runs on recycled files until it needs a new one, so the two runs may have had different numbers of those. That was not verified.
