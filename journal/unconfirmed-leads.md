@@ -10,6 +10,8 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - A restore sees only the newest later catalogs, so a setting that was changed and changed back holds no topic.
 - A restored cluster that is rolled back to 0.3.0 before its pipeline is applied again holds no topic, and keeps the source `restore:topics` until it is upgraded.
 - A disk from before `accept-loss --object` that returns after the batch may keep that object's records.
+- Seen in 74 answers of 6,000 random histories, and not analyzed: ids of an erased key that are reused for minutes count differently under an added key and under an original one, in both directions.
+  In one, a backfill row was erased, its id came again with a new time 100 s later, and the added key lacked that event. A masked alias's copy may also restart its resend window.
 - An invalid record that a producer sends to the Kafka port after an erasure loses only its key fields until the next batch.
 - A late event that is written partially after its erasure's batch, and retried with a new time, stays a later event under the other entity.
 - `openSource` after a stream's recreation discards all holds, also that of an event which a client with an outdated catalog wrote after it.
