@@ -29,6 +29,9 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - A single event or Snappy block above the free heap times out instead of being refused.
 - A change of leader after a long warm-up wait can end a shutdown before a failed peer's removal.
 - A renamed `wal.damaged-ID` directory that cannot be deleted may keep erasures from completing.
+- Seen: a restore of 16 minutes of 5 s segments took 270 s on four CPUs, and `cluster up` waits 300 s.
+- Seen: a node that was down for longer than the deletion delay logs failed builds, since the store has no object. Each later build's success was not checked.
+- Seen once each: `split-faults` took 190 s against 174 s on 0.3.0, and `full-disk` aborted at a load factor of 0.25, at which 0.3.0 passed.
 - Seen on saturated CPUs: in a loaded upgrade, nodes were unready for over 90 s three times. Three rekeys took over 40 s; one's holds timed out and started again.
 - Seen once: with heaps of 200 MiB, HTTP writes waited 9 s for request memory.
 - Seen under overload: Java calls exceeded their timeouts by up to 7 s, in a client that shared its CPUs with the flood.
