@@ -15,3 +15,5 @@ The markers, the parsing of a loss's text and the refusal of `topic: none` are g
 A hold that an earlier build of 0.4.0 stored as a loss keeps the views stale, but no longer stops the reader.
 
 **Tests.** `RestoredTopicTest#topicWaitsForALaterSetting`, `#newStreamGetsItsChangesByNameAlsoAfterASecondRestore`; `ReaderStartupTest`.
+
+**A defect of the rule for `latest`,** found by `StoreCompatibilityTest`: it took the positions of a generation that the catalog never had for those of an ended topic. It now needs a generation that the catalog has reached.

@@ -47,6 +47,7 @@ public final class LaterTopics {
     for (TopicState state : states) {
       StreamSchema stream = restored.findStream(state.key().streamId());
       if (stream != null
+          && state.key().generation() <= stream.getTopic().generation()
           && !(stream.getTopic().hasReader() && TopicKey.of(stream).equals(state.key()))) {
         changesByName.merge(
             stream.name(),
