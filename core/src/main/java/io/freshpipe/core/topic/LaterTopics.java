@@ -24,6 +24,9 @@ public final class LaterTopics {
     for (Catalog laterCatalog : laterCatalogs) {
       for (StreamSchema later : laterCatalog.streams()) {
         StreamSchema stream = restored.findStream(later.name());
+        if (stream != null && hasEarlierTopic(stream, later)) {
+          continue;
+        }
         boolean hasTopicChange =
             later.getTopic().generation() > 0 && (stream == null || !hasSameTopic(stream, later));
         if (hasTopicChange || (stream != null && stream.getTopic().hasReader())) {
@@ -58,6 +61,12 @@ public final class LaterTopics {
     return replaceChanges(restored, changesByName);
   }
 
+  /** A replacement that was restored from an older backup can have an earlier generation. */
+  private static boolean hasEarlierTopic(StreamSchema stream, StreamSchema later) {
+    return stream.id() == later.id()
+        && later.getTopic().generation() < stream.getTopic().generation();
+  }
+
   private static boolean hasSameTopic(StreamSchema stream, StreamSchema later) {
     StreamTopic topic = stream.getTopic();
     return TopicKey.of(stream).equals(TopicKey.of(later))
@@ -83,17 +92,27 @@ public final class LaterTopics {
   public static Catalog acceptLoss(Catalog catalog, String streamName) {
     Map<String, LaterChanges> changesByName = new HashMap<>(catalog.getLaterChanges());
     changesByName.remove(streamName);
-    return replaceChanges(catalog, changesByName);
+    List<StreamSchema> streams =
+        catalog.streams().stream()
+            .map(stream -> stream.name().equals(streamName) ? removeSource(stream) : stream)
+            .toList();
+    return catalog.withStreams(streams).withLaterChanges(changesByName);
   }
 
+  private static StreamSchema removeSource(StreamSchema stream) {
+    List<String> sources = new ArrayList<>(stream.sources());
+    return sources.remove(LaterChanges.SOURCE_NAME) ? stream.withSources(sources) : stream;
+  }
+
+  /** A source without an entry stays, since release 0.3.0 drops only the entry. */
   private static Catalog replaceChanges(Catalog catalog, Map<String, LaterChanges> changesByName) {
     List<StreamSchema> streams = new ArrayList<>();
     for (StreamSchema stream : catalog.streams()) {
       List<String> sources = new ArrayList<>(stream.sources());
       LaterChanges changes = changesByName.get(stream.name());
-      if (changes == null || !changes.hasTopicChange()) {
-        sources.remove(LaterChanges.SOURCE_NAME);
-      } else if (!sources.contains(LaterChanges.SOURCE_NAME)) {
+      if (changes != null
+          && changes.hasTopicChange()
+          && !sources.contains(LaterChanges.SOURCE_NAME)) {
         sources.add(LaterChanges.SOURCE_NAME);
       }
       streams.add(sources.equals(stream.sources()) ? stream : stream.withSources(sources));

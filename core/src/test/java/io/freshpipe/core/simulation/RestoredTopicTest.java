@@ -7,19 +7,26 @@ import io.freshpipe.client.ReadStatus;
 import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.objects.RestoreRole;
 import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.topic.LaterTopics;
 import io.freshpipe.core.topic.RestoredTopicHold;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.LaterChanges;
+import io.freshpipe.protocol.message.ClusterHistory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores of a backup after which the source changed a topic, or a stream that reads one. */
 class RestoredTopicTest {
@@ -84,12 +91,13 @@ class RestoredTopicTest {
     assertThat(readCatalog("latest").getLaterChanges()).isEmpty();
   }
 
-  @Test
-  void uploadFromBeforeTheBackupIsNoChange() throws IOException {
-    applyStream(original, "payments", formatTopic("a"));
+  @ParameterizedTest
+  @ValueSource(strings = {"topic: {cluster: main, name: b}", "on_unknown_field: reject"})
+  void uploadFromBeforeTheBackupIsNoChange(String setting) throws IOException {
+    applyStream(original, "payments", "on_unknown_field: ignore, " + formatTopic("a"));
     List<String> uploadNames = listMetadataObjects();
     byte[] upload = store.readObject(uploadNames.getLast());
-    applyStream(original, "payments", formatTopic("b"));
+    applyStream(original, "payments", setting);
     String id = createBackup(original);
     listMetadataObjects().forEach(original.store.objects::deleteObject);
     store.writeObject(uploadNames.getLast(), upload);
@@ -141,6 +149,48 @@ class RestoredTopicTest {
     acceptLoss(copy, "logins");
     assertThat(findWaitReason(copy, "logins")).isNull();
     assertThat(getCatalog(copy).findStream("logins").sources()).containsExactly("kafka:a");
+  }
+
+  @Test
+  void replacementWithAnEarlierTopicIsNoChange() throws IOException {
+    applyStream(original, "payments", formatTopic("a"));
+    String olderId = createBackup(original);
+    applyStream(original, "payments", formatTopic("b"));
+    String newerId = createBackup(original);
+    ClusterHistory history = restoreCluster(olderId).test.cluster.getNewestMetadata().history();
+    store
+        .openRepository()
+        .setRole(ObjectKey.formatId(history.ids().getFirst()), RestoreRole.REPLACEMENT);
+
+    assertThat(readCatalog(newerId).getLaterChanges()).isEmpty();
+  }
+
+  @Test
+  void sourceWithoutLaterChangesStaysUntilItsLossIsAccepted() throws IOException {
+    String id = createBackup(original);
+    applyStream(original, "payments", formatTopic("a"));
+    // Release 0.3.0 drops laterChanges and keeps the source.
+    Catalog catalog = readCatalog(id).withLaterChanges(Map.of());
+
+    assertThat(LaterTopics.updateCatalog(catalog, 0).findStream("payments").sources())
+        .contains(LaterChanges.SOURCE_NAME);
+    assertThat(LaterTopics.acceptLoss(catalog, "refunds").findStream("payments").sources())
+        .contains(LaterChanges.SOURCE_NAME);
+    assertThat(LaterTopics.acceptLoss(catalog, "payments").findStream("payments").sources())
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A restore reads only the newest catalog, which lacks a reverted on_unknown_field",
+      withExceptions = AssertionError.class)
+  void topicWaitsForARevertedSetting() throws IOException {
+    applyStream(original, "payments", "on_unknown_field: reject, " + formatTopic("a"));
+    String id = createBackup(original);
+    applyStream(original, "payments", "on_unknown_field: ignore");
+    applyStream(original, "payments", "on_unknown_field: reject");
+
+    assertThat(findWaitReason(restoreCluster(id), "payments")).contains("on_unknown_field: ignore");
   }
 
   private List<String> listMetadataObjects() {

@@ -8,6 +8,8 @@ import io.freshpipe.core.pipeline.TopicCompiler;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.LaterChanges;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamTopic;
 import io.freshpipe.server.config.KafkaClusterConfig;
@@ -103,16 +105,43 @@ final class TopicRoutes {
             RETRY_EXECUTOR);
   }
 
+  /**
+   * Accepts one loss. A restore's comes last, since the operator needs its report until the former
+   * topic is read and the later changes are applied.
+   */
   private CompletableFuture<ApiResponse> acceptLoss(ApiRequest request) {
     String name = request.getString("stream");
-    if (node.getCatalog().getLaterChanges().containsKey(name)) {
-      return node.submitCommand(new AdminCommand.AcceptRestoreLoss(name))
-          .thenApply(AdminRoutes::createResponse);
-    }
-    StreamSchema stream = node.getCatalog().findStream(name);
+    Catalog catalog = node.getCatalog();
+    StreamSchema stream = catalog.findStream(name);
+    // Release 0.3.0 drops laterChanges and keeps the source.
+    boolean hasRestoreLoss =
+        catalog.getLaterChanges().containsKey(name)
+            || (stream != null && stream.sources().contains(LaterChanges.SOURCE_NAME));
     if (stream == null || stream.getTopic().cluster().isEmpty()) {
+      if (hasRestoreLoss) {
+        return acceptRestoreLoss(name);
+      }
       throw new ApiException(HttpResponseStatus.NOT_FOUND, "no stream '" + name + "' has a topic");
     }
+    return acceptTopicLoss(stream)
+        .thenCompose(
+            message ->
+                message.isEmpty() && hasRestoreLoss
+                    ? acceptRestoreLoss(name)
+                    : CompletableFuture.completedFuture(
+                        ApiResponse.createJson(
+                            json ->
+                                json.writeStringProperty(
+                                    "message", message.orElse("the topic has no recorded loss")))));
+  }
+
+  private CompletableFuture<ApiResponse> acceptRestoreLoss(String streamName) {
+    return node.submitCommand(new AdminCommand.AcceptRestoreLoss(streamName))
+        .thenApply(AdminRoutes::createResponse);
+  }
+
+  /** Returns the response's message, or nothing if the topic of {@code stream} has no loss. */
+  private CompletableFuture<Optional<String>> acceptTopicLoss(StreamSchema stream) {
     TopicKey key = TopicKey.of(stream);
     return submitCommand(new TopicCommand.Load(key))
         .thenCompose(
@@ -122,21 +151,19 @@ final class TopicRoutes {
                     .map(
                         loss ->
                             submitCommand(new TopicCommand.AcceptLoss(key, loss))
-                                .thenApply(_ -> "accepted that " + loss))
+                                .thenApply(_ -> Optional.of("accepted that " + loss)))
                     .orElseGet(
                         () ->
                             node.getClusterStatus(ClusterStatus.Detail.CONDENSED)
-                                .thenCompose(status -> acceptSchemaLoss(stream, status))))
-        .thenApply(
-            message ->
-                ApiResponse.createJson(json -> json.writeStringProperty("message", message)));
+                                .thenCompose(status -> acceptSchemaLoss(stream, status))));
   }
 
   /** Ends the waits of the stream's readers and producers for missing or unusable schemas. */
-  private CompletableFuture<String> acceptSchemaLoss(StreamSchema stream, ClusterStatus status) {
+  private CompletableFuture<Optional<String>> acceptSchemaLoss(
+      StreamSchema stream, ClusterStatus status) {
     List<Integer> schemaIds = listUnusableSchemaIds(stream.name(), status);
     if (schemaIds.isEmpty()) {
-      return CompletableFuture.completedFuture("the topic has no recorded loss");
+      return CompletableFuture.completedFuture(Optional.empty());
     }
     TopicKey key = TopicKey.of(stream);
     // Without a reader, nothing else creates the state.
@@ -157,9 +184,10 @@ final class TopicRoutes {
                     HttpResponseStatus.CONFLICT,
                     "the metadata leader runs release 0.3.0; upgrade that node first");
               }
-              return "accepted that the records with the schema ids "
-                  + schemaIds
-                  + " are stored as invalid";
+              return Optional.of(
+                  "accepted that the records with the schema ids "
+                      + schemaIds
+                      + " are stored as invalid");
             });
   }
 

@@ -38,6 +38,8 @@ final class FakeGateway implements NodeGateway {
   volatile Catalog catalog = Catalog.EMPTY;
   volatile RejectedResult rejectedResult = new RejectedResult.Unavailable("no leader");
   volatile AdminResult adminResult = AdminResult.of(AdminResult.Status.OK, "done");
+  volatile TopicStoreService.Result topicResult = new TopicStoreService.Result(false, null);
+  volatile ClusterStatus clusterStatus;
 
   @Override
   public int getNodeId() {
@@ -52,7 +54,10 @@ final class FakeGateway implements NodeGateway {
 
   @Override
   public CompletableFuture<ClusterStatus> getClusterStatus(ClusterStatus.Detail detail) {
-    throw new IllegalStateException("private detail");
+    if (clusterStatus == null) {
+      throw new IllegalStateException("private detail");
+    }
+    return CompletableFuture.completedFuture(clusterStatus);
   }
 
   @Override
@@ -160,6 +165,9 @@ final class FakeGateway implements NodeGateway {
 
   @Override
   public CompletableFuture<TopicStoreService.Result> submitTopicCommand(TopicCommand command) {
-    return CompletableFuture.completedFuture(new TopicStoreService.Result(false, null));
+    if (command instanceof TopicCommand.AcceptLoss) {
+      received.add(command);
+    }
+    return CompletableFuture.completedFuture(topicResult);
   }
 }

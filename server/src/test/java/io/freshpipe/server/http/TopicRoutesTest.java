@@ -1,0 +1,77 @@
+package io.freshpipe.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.control.TopicStoreService;
+import io.freshpipe.core.pipeline.PipelineCompiler;
+import io.freshpipe.core.topic.LaterTopics;
+import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.core.topic.TopicKey;
+import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which loss {@code accept-loss} accepts after a restore that recorded a topic change. */
+final class TopicRoutesTest {
+  private static final AdminCommand ACCEPT_RESTORE_LOSS =
+      new AdminCommand.AcceptRestoreLoss("payments");
+
+  private final FakeGateway node = new FakeGateway();
+
+  @Test
+  void acceptsTheTopicLossBeforeTheRestoreLoss() {
+    restoreCatalog("{cluster: main, name: former}");
+    TopicKey key = TopicKey.of(node.catalog.findStream("payments"));
+    node.topicResult =
+        new TopicStoreService.Result(true, new TopicState(key, "id", Map.of(), Map.of(), "loss"));
+    acceptLoss();
+    node.topicResult = new TopicStoreService.Result(true, TopicState.createUnread(key));
+    acceptLoss();
+
+    assertThat(node.received)
+        .containsExactly(new TopicCommand.AcceptLoss(key, "loss"), ACCEPT_RESTORE_LOSS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "{cluster: main, name: former}"})
+  void acceptsTheRestoreLossAfterARollbackDroppedLaterChanges(String topic) {
+    restoreCatalog(topic);
+    node.catalog = node.catalog.withLaterChanges(Map.of());
+    acceptLoss();
+
+    assertThat(node.received).containsExactly(ACCEPT_RESTORE_LOSS);
+  }
+
+  private void restoreCatalog(String topic) {
+    Catalog restored = applyTopic(Catalog.EMPTY, topic);
+    Catalog later = applyTopic(restored, "{cluster: main, name: current}");
+    node.catalog = LaterTopics.recordChanges(restored, List.of(later), 0);
+    node.topicResult = new TopicStoreService.Result(true, null);
+    node.clusterStatus = new ClusterStatus("test", 1, 4, 1, null, List.of(), List.of(), List.of());
+  }
+
+  private static Catalog applyTopic(Catalog catalog, String topic) {
+    String pipeline =
+        "streams: {payments: {retention: 1d, fields: {card: string}, keys: {card: card}, topic: %s}}"
+            .formatted(topic);
+    return PipelineCompiler.apply(catalog, pipeline, 0).catalog();
+  }
+
+  private void acceptLoss() {
+    Router router = new Router();
+    new TopicRoutes(node).addRoutes(router);
+    Router.Match match = router.matchRequest(HttpMethod.DELETE, "/v1/streams/payments/topic/loss");
+    match
+        .handler()
+        .handle(
+            new ApiRequest(match.parameters(), new byte[0], Runnable::run, 0, _ -> {}, _ -> true))
+        .join();
+  }
+}
