@@ -7,6 +7,7 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - Seen: on data from before 0.2.0, an added key counts a whole-second row and its live copy once where other keys count two, and a retry that was a `DUPLICATE` counts after the upgrade.
 - After a reset, a topic's stored position has no leader epoch until it advances, so a second truncation while no reader runs may go unnoticed.
 - A cold copy has no later catalog, so its topics are read at once, without later fields, keys or a longer retention.
+- A restore of `latest` may miss a topic that was both added and removed after its early positions. The later changes of a stream that is never created again would make a new stream of that name stale.
 - A restore sees only the newest later catalogs, so a setting that was changed and changed back holds no topic.
 - A restored cluster that is rolled back to 0.3.0 before its pipeline is applied again holds no topic, and keeps the source `restore:topics` until it is upgraded.
 - A disk from before `accept-loss --object` that returns after the batch may keep that object's records.
