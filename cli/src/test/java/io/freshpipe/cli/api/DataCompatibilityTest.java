@@ -95,7 +95,7 @@ class DataCompatibilityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.3.0.zip", "0.4.0-pre.zip", "0.4.0-pre2.zip"})
+  @ValueSource(strings = {"0.3.0.zip", "0.4.0-pre.zip", "0.4.0-pre2.zip", "0.4.0-pre3.zip"})
   void restoresTheBackupOfARelease(String archiveName) throws Exception {
     try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE_DIRECTORY.resolve(archiveName))) {
       JsonNode expected = JSON.readTree(Files.readString(archive.getPath("expected.json")));
