@@ -1,12 +1,13 @@
-# A wide Parquet file exhausts a small heap
+# A wide Parquet file exhausted a small heap
 
-**Found by** an independent tester (a model). **Open.**
+**Found by** an independent tester (a model).
 
-**Symptom.** `backfill` of 4 rows with 200 string columns fails with a heap of 384 MB. The default heap, a quarter of the machine's memory, read it. Nothing is lost.
+**Symptom.** `backfill` of 4 rows with 200 string columns failed with a heap of 384 MB. Nothing was lost.
 
-**Cause.** The row reader of Hardwood 1.0.1 has batches of at least 16,384 values for each column that the stream names, whatever the row count, and reserves 32 bytes for each string.
+**Cause.** The row reader of Hardwood 1.0.1 had batches of at least 16,384 values for each column that the stream names, whatever the row count, and reserved 32 bytes for each string.
 
-**Not built.** That reader has no setting for the batch size, and no later release was available. The library's column readers have one, but return physical values, so `ParquetSource` would have to
-convert every logical type and nested null itself. Until then, raise `-Xmx` in `FRESHPIPE_JAVA_OPTIONS`.
+**Fix.** Hardwood 1.1.0 sizes a batch by its bytes. Both releases gave equal values for 36 types of column, in both page versions and five codecs.
 
-**Test.** `WideParquetTest.fileWith200StringColumnsIsRead`, an expected failure.
+**Cost.** That release ignores a logical type that its column cannot have, so a `DECIMAL(10, 2)` in 32 bits would lose its scale. Such a column is now refused.
+
+**Tests.** `WideParquetTest`, and `ParquetSourceTest.decimalWithAPrecisionAboveItsPhysicalTypeIsRefused`.

@@ -6,6 +6,7 @@ import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.Encoding;
+import dev.hardwood.metadata.PageType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.schema.SchemaNode;
 import java.io.IOException;
@@ -17,6 +18,8 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import dev.hardwood.metadata.SchemaElement;
+import dev.hardwood.internal.schema.LeafAnnotation;
 import java.util.List;
 
 /** Refuses the Parquet files that the library would misread without an error, or never finish. */
@@ -63,6 +66,19 @@ final class ParquetChecks {
     }
   }
 
+  /** The library ignores an invalid annotation, so a decimal would lose its scale. */
+  static void checkAnnotation(SchemaNode.PrimitiveNode column, List<SchemaElement> elements)
+      throws IOException {
+    String fault =
+        LeafAnnotation.dropFault(
+            elements.stream().filter(SchemaElement::isPrimitive).toList().get(column.columnIndex()));
+    if (fault != null) {
+      throw new IOException(
+          "column '%s' has an invalid logical type: %s; rewrite the file"
+              .formatted(column.name(), fault));
+    }
+  }
+
   /** Checks the chunks of a column that the import reads. */
   static void checkColumn(Path path, SchemaNode.PrimitiveNode column, List<RowGroup> groups)
       throws IOException {
@@ -105,9 +121,9 @@ final class ParquetChecks {
         break;
       }
       chunk.position(chunk.position() + reader.getBytesRead() + page.compressedPageSize());
-      if (page.type() == PageHeader.PageType.DATA_PAGE_V2) {
+      if (page.type() == PageType.DATA_PAGE_V2) {
         valueCount += page.dataPageHeaderV2().numValues();
-      } else if (page.type() == PageHeader.PageType.DATA_PAGE) {
+      } else if (page.type() == PageType.DATA_PAGE) {
         valueCount += page.dataPageHeader().numValues();
         if (column.maxDefinitionLevel() > 0
             && page.dataPageHeader().definitionLevelEncoding() == Encoding.BIT_PACKED) {

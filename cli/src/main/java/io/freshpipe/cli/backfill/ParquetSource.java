@@ -186,6 +186,7 @@ final class ParquetSource implements RowSource {
       throw new IOException(
           "field '" + property.name() + "' is a scalar, but its column is nested or repeated");
     }
+    ParquetChecks.checkAnnotation(primitive, file.getFileMetaData().schema());
     ParquetChecks.checkColumn(path, primitive, groups);
     return new Binding(
         property,
@@ -202,10 +203,9 @@ final class ParquetSource implements RowSource {
     if (columns.stream().flatMap(Column::streamPath).anyMatch(name -> name.contains("."))) {
       return ColumnProjection.all();
     }
-    // A name with no dot would select the first leaf with that name, at any depth.
     return ColumnProjection.columns(
         columns.stream()
-            .map(column -> String.join(".", column.streamPath().toList()) + ".")
+            .map(column -> String.join(".", column.streamPath().toList()))
             .toArray(String[]::new));
   }
 

@@ -14,29 +14,18 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Reads one row of a Parquet file in a process with a heap of 128 MiB. */
+/** Reads a Parquet file in a process with a heap of 128 MiB. */
 final class WideParquetTest {
   @TempDir private Path directory;
 
-  @Test
-  void fileWith10StringColumnsIsRead() throws Exception {
-    assertThat(readInProcess(10)).contains("row read");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The library's row reader allocates batches of 16,384 values for every column",
-      withExceptions = OutOfHeapException.class)
-  void fileWith200StringColumnsIsRead() throws Exception {
-    assertThat(readInProcess(200)).contains("row read");
-  }
-
-  private static final class OutOfHeapException extends Exception {
-    private static final long serialVersionUID = 1;
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20_000})
+  void fileWith200StringColumnsIsRead(int rowCount) throws Exception {
+    assertThat(readInProcess(200, rowCount)).contains("row count: " + rowCount + ".");
   }
 
   /** Takes the file and its column count. */
@@ -53,11 +42,15 @@ final class WideParquetTest {
     try (RowSource source =
         ImportFixture.openFirstFile(
             List.of(Path.of(arguments[0])), mapping, new InputOptions(), _ -> {})) {
-      System.out.println(source.readRow() == null ? "no row" : "row read");
+      int rowCount = 0;
+      while (source.readRow() != null) {
+        rowCount++;
+      }
+      System.out.println("row count: " + rowCount + ".");
     }
   }
 
-  private String readInProcess(int columnCount) throws Exception {
+  private String readInProcess(int columnCount, int rowCount) throws Exception {
     Path file = directory.resolve("wide.parquet");
     String columns =
         IntStream.range(0, columnCount)
@@ -66,7 +59,7 @@ final class WideParquetTest {
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = connection.createStatement()) {
       statement.execute(
-          "COPY (SELECT 1 AS event_id, 5 AS event_time, %s) TO '%s'".formatted(columns, file));
+          "COPY (SELECT range AS event_id, 5 AS event_time, %s FROM range(%d)) TO '%s'".formatted(columns, rowCount, file));
     }
     Process process =
         new ProcessBuilder(
@@ -82,9 +75,6 @@ final class WideParquetTest {
             .start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     process.waitFor();
-    if (output.contains("OutOfMemoryError")) {
-      throw new OutOfHeapException();
-    }
     return output;
   }
 }
