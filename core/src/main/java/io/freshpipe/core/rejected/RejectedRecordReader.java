@@ -26,7 +26,7 @@ public final class RejectedRecordReader {
   private static final long PROOF_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long EXPIRY_CHECK_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-  /** The pause after a count, as a multiple of its duration. */
+  /** The interval between two counts, as a multiple of the time that the first ran on a worker. */
   private static final int COUNT_PAUSE_FACTOR = 20;
 
   private final PartitionHost host;
@@ -86,6 +86,10 @@ public final class RejectedRecordReader {
       hasScannedHistory = false;
       return;
     }
+    // A count would omit the records of earlier terms, and the pause would delay the next one.
+    if (log.getMark().index() < log.getGroup().getTermStartIndex()) {
+      return;
+    }
     if (!hasScannedHistory && hasWholeHistory()) {
       hasScannedHistory = true;
       try (HistorySnapshot history = log.getHistory().pinSnapshot()) {
@@ -111,11 +115,12 @@ public final class RejectedRecordReader {
   private void startCount(StreamSchema stream, long startNanos) {
     long offset = log.getMark().getOffset();
     nextCountNanos = startNanos + EXPIRY_CHECK_NANOS;
-    startScan(
-        stream,
-        RejectedQuery.createCount(stream.id(), Long.MAX_VALUE),
+    RejectedScanTask scan =
+        createScan(stream, RejectedQuery.createCount(stream.id(), Long.MAX_VALUE));
+    submitScan(
+        scan,
         page -> {
-          nextCountNanos = startNanos + COUNT_PAUSE_FACTOR * (host.getNowNanos() - startNanos);
+          nextCountNanos = startNanos + COUNT_PAUSE_FACTOR * scan.getRunningNanos();
           long expiryNanos =
               page.recordCount() == 0 ? Long.MAX_VALUE : startNanos + EXPIRY_CHECK_NANOS;
           countsByStreamId.put(stream.id(), new Count(page.recordCount(), offset, expiryNanos));
@@ -139,9 +144,10 @@ public final class RejectedRecordReader {
           Math.min(
               query.maxListedId(),
               RejectedFormat.computeId(pending.arrivalMillis(), Long.MAX_VALUE));
-      startScan(
-          stream,
-          new RejectedQuery(stream.id(), query.afterId(), maxListedId, query.maxCountedId()),
+      submitScan(
+          createScan(
+              stream,
+              new RejectedQuery(stream.id(), query.afterId(), maxListedId, query.maxCountedId())),
           page ->
               pending
                   .reply()
@@ -162,11 +168,7 @@ public final class RejectedRecordReader {
         && log.getHistory().covers(0, log.getSealedMark().getOffset());
   }
 
-  private void startScan(
-      StreamSchema stream,
-      RejectedQuery query,
-      Consumer<RejectedPage> onPage,
-      Consumer<Exception> onFailure) {
+  private RejectedScanTask createScan(StreamSchema stream, RejectedQuery query) {
     long sealedOffset = log.getSealedMark().getOffset();
     List<RecordBatch> tail =
         log.getLastRejectedOffsets().getOrDefault(stream.id(), 0L) > sealedOffset
@@ -179,19 +181,20 @@ public final class RejectedRecordReader {
             sealedOffset,
             tail,
             host.getSplit().getServedKeys(log.getGroup().getGroupId()));
+    return new RejectedScanTask(
+        query,
+        stream.computeMaxHorizon(),
+        cursor,
+        new InvalidRecordEraser(
+            host.getCatalog().getErasures(), stream, InvalidRecordEraser.NO_SEARCH),
+        host.getRuntime().clock());
+  }
+
+  private void submitScan(
+      RejectedScanTask scan, Consumer<RejectedPage> onPage, Consumer<Exception> onFailure) {
     host.getHistoryResources()
         .getExecutor()
-        .submitTask(
-            WorkClass.MAINTENANCE,
-            JOB_ID,
-            new RejectedScanTask(
-                query,
-                stream.computeMaxHorizon(),
-                cursor,
-                new InvalidRecordEraser(
-                    host.getCatalog().getErasures(), stream, InvalidRecordEraser.NO_SEARCH)),
-            onPage,
-            onFailure);
+        .submitTask(WorkClass.MAINTENANCE, JOB_ID, scan, onPage, onFailure);
   }
 
   private void failQuery(PendingQuery pending, String reason) {

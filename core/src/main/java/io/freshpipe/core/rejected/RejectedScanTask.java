@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import io.freshpipe.core.runtime.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ final class RejectedScanTask implements SlicedTask<RejectedPage> {
   private final long minEventTime;
   private final RejectedCursor cursor;
   private final InvalidRecordEraser eraser;
+  private final NodeClock clock;
   // Each marker's cleared id, and the highest offset that it or one with a higher id has cleared.
   private final TreeMap<Long, Long> clearedOffsets = new TreeMap<>();
   private final TreeMap<Long, List<Selection>> selectionsById = new TreeMap<>();
@@ -50,6 +52,7 @@ final class RejectedScanTask implements SlicedTask<RejectedPage> {
   private long lastId;
   private long recordCount;
   private long sizeBytes;
+  private long runningNanos;
 
   private enum Pass {
     MARKERS,
@@ -65,7 +68,8 @@ final class RejectedScanTask implements SlicedTask<RejectedPage> {
   private record Value(ByteBuffer bytes, BitSet missingChunks) {}
 
   RejectedScanTask(
-      RejectedQuery query, long minEventTime, RejectedCursor cursor, InvalidRecordEraser eraser) {
+      RejectedQuery query, long minEventTime, RejectedCursor cursor, InvalidRecordEraser eraser, NodeClock clock) {
+    this.clock = clock;
     this.eraser = eraser;
     this.query = query;
     this.minEventTime = minEventTime;
@@ -74,8 +78,20 @@ final class RejectedScanTask implements SlicedTask<RejectedPage> {
     cursor.restart(CLEARED_OFFSET_FIELD, 0, Long.MAX_VALUE);
   }
 
+  /** Returns the total duration of the slices, which excludes the waits for a worker. */
+  long getRunningNanos() {
+    return runningNanos;
+  }
+
   @Override
   public @Nullable RejectedPage runSlice() throws IOException {
+    long startNanos = clock.getMonotonicNanos();
+    RejectedPage page = advancePass();
+    runningNanos += clock.getMonotonicNanos() - startNanos;
+    return page;
+  }
+
+  private @Nullable RejectedPage advancePass() throws IOException {
     switch (pass) {
       case MARKERS -> {
         if (!cursor.visitRecords((record, _) -> addMarker(record))) {

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
+import io.freshpipe.core.runtime.WorkClass;
 import org.junit.jupiter.api.Test;
 
 /** Invalid Kafka records in two partitions, whose logs are sealed within seconds. */
@@ -103,6 +104,21 @@ class RejectedRecordsSimulationTest {
   }
 
   @Test
+  void waitForAWorkerDoesNotDelayTheNextCount() {
+    createStream("1h");
+    setMaintenanceStalled(true);
+    writeRecords(0, List.of(createRecord(1)), 0);
+    nodes.timeline.runFor(2 * SECOND);
+    setMaintenanceStalled(false);
+    nodes.waitUntil(() -> sumReportedCounts() == 1);
+
+    writeRecords(0, List.of(createRecord(1)), 0);
+    nodes.timeline.runFor(2 * SECOND);
+
+    assertThat(sumReportedCounts()).isEqualTo(2);
+  }
+
+  @Test
   void markerRemovesNoHigherIdAndNoLaterOffset() {
     createStream("1h");
     writeRecords(0, List.of(createRecord(1), createRecord(2)), 0);
@@ -173,6 +189,12 @@ class RejectedRecordsSimulationTest {
     nodes.applyPipeline(1, PIPELINE.replace("RETENTION", retention));
     nodes.waitUntilReady("cards", 1);
     client = nodes.connectClient();
+  }
+
+  private void setMaintenanceStalled(boolean isStalled) {
+    for (SimulatedMachine machine : nodes.cluster.getMachines()) {
+      machine.getProcess().setWorkersStalled(WorkClass.MAINTENANCE, isStalled);
+    }
   }
 
   private RejectedRecord createRecord(int valueLength) {
