@@ -16,4 +16,8 @@ A change of the id now ends the hold of each `UNKNOWN` event that was written be
 is input of the new stream, which its watermark must not pass. Those hold until their resend or `abandonEvent`. The expected failure recreated the stream
 with no report in between, so it now waits for one, and also asserts the hold.
 
-**Test.** `DeclaredSourceTest.sourceOfARecreatedStreamHasNoEarlierHold`, `sourceThatOutlivedItsStreamHasNoEarlierHold`, `SourceTrackerTest` and `sourceThatOutlivedItsStreamKeepsItsLaterHolds`.
+`openSource` still ended all holds if the id had changed since the last report, which a review noted and a test confirmed. It now follows the same rule, and discards only the former stream's progress.
+A closed source sends no last report to the new stream.
+
+**Test.** `DeclaredSourceTest.sourceOfARecreatedStreamKeepsTheHoldOfAnEventAfterTheRecreation`, `sourceOfARecreatedStreamStartsWithoutProgress`,
+`sourceOfARecreatedStreamHasNoEarlierHold`, `sourceThatOutlivedItsStreamHasNoEarlierHold`, `SourceTrackerTest` and `sourceThatOutlivedItsStreamKeepsItsLaterHolds`.

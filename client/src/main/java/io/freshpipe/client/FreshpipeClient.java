@@ -367,14 +367,9 @@ public final class FreshpipeClient implements AutoCloseable {
     if (current == null) {
       throw new IllegalArgumentException("unknown stream '" + stream + "'");
     }
-    newTracker.setStreamId(current.id());
-    // The holds of a dropped stream's source do not apply to a new stream of that name.
     SourceTracker tracker =
-        trackersBySource.merge(
-            new SourceName(stream, source),
-            newTracker,
-            (earlier, created) -> earlier.getStreamId() == current.id() ? earlier : created);
-    tracker.reopenSource(maxDisorder);
+        trackersBySource.computeIfAbsent(new SourceName(stream, source), name -> newTracker);
+    tracker.reopenSource(current.id(), maxDisorder);
     SourceReporter reporter =
         awaitResult(
             driver.submit(

@@ -109,12 +109,40 @@ class DeclaredSourceTest {
   void sourceOfARecreatedStreamHasNoEarlierHold() throws InterruptedException {
     node.ignoresWrites = true;
     source.write(List.of(client.encode("payments", EVENT)), SHORT_TIMEOUT).join();
+    assertThat(awaitCurrentReport().olderBarriers()).isNotEmpty();
     source.close();
 
     defineStream(2, FieldType.STRING, CARD);
     source = client.openSource("payments", "east", Duration.ZERO);
 
     assertThat(awaitCurrentReport().olderBarriers()).isEmpty();
+  }
+
+  @Test
+  void sourceOfARecreatedStreamKeepsTheHoldOfAnEventAfterTheRecreation()
+      throws InterruptedException {
+    node.ignoresRouting = true;
+    node.ignoresWrites = true;
+    defineStream(2, FieldType.STRING, CARD);
+    source.write(List.of(client.encode("payments", EVENT)), SHORT_TIMEOUT).join();
+    source.close();
+    node.ignoresRouting = false;
+    client.refreshRouting().join();
+
+    source = client.openSource("payments", "east", Duration.ZERO);
+
+    assertThat(awaitCurrentReport().olderBarriers()).containsOnlyKeys(getPartition(0));
+  }
+
+  @Test
+  void sourceOfARecreatedStreamStartsWithoutProgress() {
+    source.close();
+    defineStream(2, FieldType.STRING, CARD);
+    client.refreshRouting().join();
+
+    source = client.openSource("payments", "east", Duration.ZERO);
+
+    assertThat(List.copyOf(node.reports)).last().isEqualTo(SourceProgress.NONE);
   }
 
   @Test

@@ -134,6 +134,10 @@ final class LoopbackNode implements AutoCloseable {
       WireCodec.writeResponse(new Response.ReplicaStatus(id, 1, 1, null, List.of()), frame);
     } else if (request instanceof Request.Scan scan) {
       scans.add(scan);
+    } else if (request instanceof Request.ReportSource report
+        && table.catalog().findStream(report.streamId()) == null) {
+      WireCodec.writeResponse(
+          new Response.Failure(id, ErrorCode.INVALID_REQUEST, 1, 0, "unknown stream"), frame);
     } else if (request instanceof Request.ReportSource report) {
       reports.add(report.progress());
       Barrier barrier = new Barrier(1, 1, barrierCount.incrementAndGet(), Fixtures.CLUSTER_TIME);

@@ -1,6 +1,7 @@
 package io.freshpipe.cli.backfill;
 
 import dev.hardwood.internal.metadata.PageHeader;
+import dev.hardwood.internal.schema.LeafAnnotation;
 import dev.hardwood.internal.thrift.PageHeaderReader;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnChunk;
@@ -8,6 +9,7 @@ import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.Encoding;
 import dev.hardwood.metadata.PageType;
 import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.schema.SchemaNode;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -18,8 +20,6 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import dev.hardwood.metadata.SchemaElement;
-import dev.hardwood.internal.schema.LeafAnnotation;
 import java.util.List;
 
 /** Refuses the Parquet files that the library would misread without an error, or never finish. */
@@ -71,7 +71,10 @@ final class ParquetChecks {
       throws IOException {
     String fault =
         LeafAnnotation.dropFault(
-            elements.stream().filter(SchemaElement::isPrimitive).toList().get(column.columnIndex()));
+            elements.stream()
+                .filter(SchemaElement::isPrimitive)
+                .toList()
+                .get(column.columnIndex()));
     if (fault != null) {
       throw new IOException(
           "column '%s' has an invalid logical type: %s; rewrite the file"

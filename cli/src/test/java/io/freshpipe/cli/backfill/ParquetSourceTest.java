@@ -143,7 +143,8 @@ final class ParquetSourceTest {
     HexFormat hex = HexFormat.ofDelimiter(" ");
     Files.write(
         file,
-        hex.parseHex(hex.formatHex(Files.readAllBytes(file)).replace("15 04 15 12", "15 04 15 14")));
+        hex.parseHex(
+            hex.formatHex(Files.readAllBytes(file)).replace("15 04 15 12", "15 04 15 14")));
 
     assertThatThrownBy(() -> readAmounts(file))
         .hasMessageContaining("column 'amount' has an invalid logical type");

@@ -59,7 +59,8 @@ final class WideParquetTest {
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = connection.createStatement()) {
       statement.execute(
-          "COPY (SELECT range AS event_id, 5 AS event_time, %s FROM range(%d)) TO '%s'".formatted(columns, rowCount, file));
+          "COPY (SELECT range AS event_id, 5 AS event_time, %s FROM range(%d)) TO '%s'"
+              .formatted(columns, rowCount, file));
     }
     Process process =
         new ProcessBuilder(

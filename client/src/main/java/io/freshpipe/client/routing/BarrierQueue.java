@@ -57,6 +57,10 @@ final class BarrierQueue {
     maxWallMillis = Long.MIN_VALUE;
   }
 
+  void discardFinished() {
+    finished = ReceivedBarrier.NONE;
+  }
+
   /** Finishes the barriers that arrived before {@code wallMillis}. */
   void finishBarriersBefore(long wallMillis) {
     while (!arrivals.isEmpty() && arrivals.get(0).maxWallMillis() < wallMillis) {

@@ -60,9 +60,11 @@ public final class SourceReporter {
       recordResult("unknown stream '" + stream + "'");
       return;
     }
-    if (!isStopped) {
-      tracker.setStreamId(schema.id());
+    if (isStopped && schema.id() != tracker.getStreamId()) {
+      // A closed source's progress applies only to the dropped stream.
+      return;
     }
+    tracker.setStreamId(schema.id());
     long reportNumber = tracker.startReport();
     core.reportSource(
         schema.id(),

@@ -88,10 +88,20 @@ public final class SourceTracker {
     acceptedReportNumber = Math.max(acceptedReportNumber, reportNumber);
   }
 
-  /** Starts another instance of the source. The earlier instances' events keep their holds. */
-  public synchronized void reopenSource(Duration maxDisorder) {
+  /**
+   * Starts another instance of the source. The earlier instances' events keep their holds, except
+   * as in {@link #setStreamId}. Their progress applies only to the same {@code streamId}.
+   */
+  public synchronized void reopenSource(int streamId, Duration maxDisorder) {
     setMaxDisorder(maxDisorder);
     barriers.discardArrivals();
+    if (streamId != this.streamId) {
+      barriers.discardFinished();
+      finishedTime = NONE;
+      watermark = PartitionedWatermark.of(NONE);
+      inheritedWatermark = PartitionedWatermark.of(NONE);
+    }
+    setStreamId(streamId);
   }
 
   private void setMaxDisorder(Duration maxDisorder) {

@@ -11,6 +11,7 @@ import static io.freshpipe.protocol.rejected.RejectedFormat.RECORD_INDEX_FIELD;
 import static io.freshpipe.protocol.rejected.RejectedFormat.VALUE_LENGTH_FIELD;
 
 import io.freshpipe.core.erasure.InvalidRecordEraser;
+import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.rejected.RejectedEntry;
@@ -28,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import io.freshpipe.core.runtime.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +68,11 @@ final class RejectedScanTask implements SlicedTask<RejectedPage> {
   private record Value(ByteBuffer bytes, BitSet missingChunks) {}
 
   RejectedScanTask(
-      RejectedQuery query, long minEventTime, RejectedCursor cursor, InvalidRecordEraser eraser, NodeClock clock) {
+      RejectedQuery query,
+      long minEventTime,
+      RejectedCursor cursor,
+      InvalidRecordEraser eraser,
+      NodeClock clock) {
     this.clock = clock;
     this.eraser = eraser;
     this.query = query;

@@ -11,6 +11,7 @@ import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
+import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -25,7 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
-import io.freshpipe.core.runtime.WorkClass;
 import org.junit.jupiter.api.Test;
 
 /** Invalid Kafka records in two partitions, whose logs are sealed within seconds. */
