@@ -15,6 +15,6 @@ Without the first part, the second would lose events: a key that was scanned bef
 
 **Cost.** A page with live events of an erased key needs one scan for each partition of their other keys. A scan's row has a second list.
 
-**Limits.** The attempts' event times must be within 4 minutes, as in [the other searches](bug-added-key-differs-after-resends.md). Both count if one is stored and copied within the leaders' clock difference before the other is stored.
+**Limits.** Both count if one is stored and copied within the leaders' clock difference before the other is stored.
 
 **Test.** `AddedKeyErasureTest.retryOfAPartialWriteCountsOnceIfItsFirstKeyHasAnErasure`.

@@ -10,15 +10,16 @@
 | Such a resend follows a backfill row's live copy, and the rekey starts over 2 minutes later. | The same: the search got no alias whose window had ended. |
 | A backfill row's live copy arrives in the window of an event with its id and another value. | It started no window, so its retry counted twice. |
 | An id is reused after its first key's window, but within that of a retry that changed the value. | Both counted. |
+| A changed retry's event time is over 4 minutes from its first attempt's. | It did not count for that value, since the search was by event time alone. |
 | A backfill row, a live event with its id and another time, and then the row's live copy. | The event was **lost**: `RekeyResends` took the row's copy for the event's resend. |
 
 The first key's verdict is not the added key's, since each value has its own resend window. `RekeyConflicts` had a special case for each known difference.
-It now reads all records of an id that has an alias, and repeats duplicate detection for each value. It searches 4 minutes of event time in both directions; a wider search would read a key's whole history, also while writes are held.
+It now reads all records of an id that has an alias, and repeats duplicate detection for each value. It searches the preceding 4 minutes of log append time, and 4 minutes of event time in both directions.
 `RekeyResends` ignores an alias that repeats another record of the first key.
 
-**Cost.** One more scan for each page that may have an id with an alias. A partition's new leader scans the aliases that it lacks, also after the history is copied.
+**Cost.** Two more scans for each page that may have an id with an alias. A partition's new leader scans the aliases that it lacks, also after the history is copied.
 
-**Tests.** `RekeyResendsTest` compares 300 random histories with a stream that always had the key. `RekeyLimitsTest` has the first four rows.
+**Tests.** `RekeyResendsTest` compares 300 random histories with a stream that always had the key. `RekeyLimitsTest` has the first five rows.
 
 ## The needed fact was never stored
 

@@ -6,10 +6,18 @@
 
 **Fix.** The alias is stored as a conflict whenever the fields' hashes differ. The rekey compares the added key's values itself, so a difference that is only the surrogate adds no event. The write's answer is unchanged.
 
-**What remains.** The alias has the surrogate although its event may be later than the erasure, since duplicate detection does not return the copy's event time. The added key counts the retry, with the surrogate in that field.
-Keeping the key instead would store it for the changed retry of an erased event. Aliases that were stored before the fix keep their kind.
+Aliases that were stored before the fix keep their kind.
 
-**Cost.** An alias with the first key's surrogate is copied from the next key. If two retries have the new value, and only one has that next key, both now count, like [a retry with another first key](bug-added-key-differs-after-resends.md#open).
-Among 401 random histories beside a stream that always had the key, the fixes of this and the [backdated resend](bug-backdated-resend-erases-later-event.md) corrected 36, and this changed 2 to a wrong count.
+## Two regressions of that fix
 
-**Tests.** `AddedKeyErasureTest#retryWithAnotherValueCountsAlthoughAnotherKeyHasAnErasure`. `#changedRetryOfALaterEventHasNoSurrogateUnderTheAddedKey` and `#twoChangedRetriesWithDifferentKeysCountOnceUnderTheAddedKey` are expected failures.
+| effect under the added key | cause | fix |
+| --- | --- | --- |
+| The retry of an event from after the erasure had the surrogate. | Duplicate detection did not return the copy's event time, so the alias got the surrogate of every erasure. | `StoredCopy.minTime` has that time, and the alias gets only the surrogates of erasures that cover the copy. |
+| Two retries with the new value both counted, if only one had the second key. | Both keys yield an event whose first key has an erasure. `RekeyPartialWrites` took the other key's retry for an alias, although the rekey copies it as an event. | It applies `RekeyConflicts` to the other key's records. |
+
+The alias still gets every surrogate if the leader finds only another retry's alias, or if the id table cannot tell a late event's time: it has 32 bits of it, which suffice for a retention of 48 days.
+It also gets the surrogate of an erasure that follows the first attempt, even if only the retry has that key, since the leader has just a hash of the first attempt's fields.
+
+**Cost.** While the catalog has an erasure, a duplicate is looked up twice in the id table.
+
+**Tests.** `AddedKeyErasureTest#retryWithAnotherValueCountsAlthoughAnotherKeyHasAnErasure`. `#changedRetryHasTheSurrogateOnlyIfItsEventIsErased` and `#twoChangedRetriesWithDifferentKeysCountOnceUnderTheAddedKey` show the regressions.

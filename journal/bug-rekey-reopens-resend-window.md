@@ -19,5 +19,4 @@ In 6,000 random histories with exact resends, restarts and killed nodes, 411 ans
 
 ## Open
 
-- **A retry that changes the key's value, with an event time over 250 s from its first attempt's.** It is outside [the search](bug-added-key-differs-after-resends.md), so it does not count for that value, and a later retry can count instead or too. `RekeyLimitsTest.retryOfALateEventWithAnotherValueCountsForThatValue` is an expected failure.
 - **An id of an erased key that is reused for minutes.** The 74 answers were not analyzed. The answer of the stream that always had the key also varied between two builds, so it is no oracle for them. A masked alias's copy still has the log append time of the rekey.

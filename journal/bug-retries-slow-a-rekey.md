@@ -1,8 +1,15 @@
-# Retries of a busy first key slow a rekey
+# Retries of a busy first key slowed a rekey
 
-**Found by** an independent tester (a model), also in 0.3.0. **Open**; no fix was tried.
+**Found by** an independent tester (a model), also in 0.3.0. **Fixed.**
 
-One merchant had 300,000 events. On three shared CPUs, an added key was `READY` after 19 s. If 1 event in 500 had a retry with a new `event_time`, it took over 90 s, while the status showed 50% and no reason. The counts were right.
+One merchant had 300,000 events. On three shared CPUs, an added key was `READY` after 19 s. If 1 event in 500 had a retry with a new `event_time`, it took over 90 s. The counts were right.
 
-**Cause,** by reading. For each page that may have an id with an alias, `RekeyConflicts.findKinds` fetches all of the key's records within 4 minutes on both sides, and `RekeyResends.scanAliases` scans to the end of the log.
-The work therefore grows with the square of the key's rate, and under steady load the copies might never catch up. A filter by id in those scans is the fix to try.
+**Cause.** For each page that may have an id with an alias, `RekeyConflicts` fetched all of the key's records within 4 minutes on both sides, and so did `RekeyPartialWrites` for a key with an erasure.
+`RekeyResends` scanned the key to the end of the log.
+
+**Fix.** A scan query can have a `RecordFilter` of event ids and log append times. The replica applies it, and skips the segments of other log append times.
+`RekeyResends` reads only the aliases in the page's resend windows, and those between the key's addition and the start of the rekey.
+
+**Cost.** Each search is two scans. A replica still decodes the key's blocks in the segments of those 4 minutes. Release 0.3.0 ignores the filter, so in a mixed cluster a search can return the key's whole history.
+
+**Tests.** `RekeyWorkTest` counts the scanned bytes, and `PartitionScanTest#filterSkipsTheSegmentsOfOtherLogAppendTimes` the segments.

@@ -9,16 +9,21 @@ import io.freshpipe.protocol.record.RecordKind;
 import io.freshpipe.protocol.record.RecordOrigin;
 import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.ScalarValues;
+import io.freshpipe.protocol.scan.EventSelection;
+import io.freshpipe.protocol.scan.RecordFilter;
 import io.freshpipe.protocol.scan.RekeyRange;
+import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,14 +32,23 @@ import org.jspecify.annotations.Nullable;
  * event with its id under the value, and starts a resend window there.
  */
 record RekeyConflicts(RekeyCopy copy, RekeyRange range, StreamSchema stream) {
-  private record Identity(String key, String eventId) {
+  /** A record depends on the start of its resend window, which depends on the start of another. */
+  static final long SEARCH_RADIUS_MILLIS = 2 * RESEND_WINDOW_MILLIS;
+
+  record Identity(String key, String eventId) {
     Identity(RecordCursor record) {
       this(record.decodeKey(), record.decodeEventId());
     }
   }
 
-  /** A record under the first key. {@code value} is that of the added key's field. */
-  private record Attempt(long offset, long eventTime, RecordOrigin origin, @Nullable Object value) {
+  /**
+   * A record under an earlier key.
+   *
+   * @param value that of the added key's field
+   * @param isCopied whether the rekey copies the record from this key
+   */
+  record Attempt(
+      long offset, long eventTime, RecordOrigin origin, @Nullable Object value, boolean isCopied) {
     boolean hasValueOf(Attempt other) {
       return Objects.equals(value, other.value);
     }
@@ -61,36 +75,93 @@ record RekeyConflicts(RekeyCopy copy, RekeyRange range, StreamSchema stream) {
       callback.accept(Map.of());
       return;
     }
-    Map<Identity, List<Attempt>> attemptsByIdentity = new HashMap<>();
-    events.forEach(
-        event -> attemptsByIdentity.put(new Identity(event.openSource()), new ArrayList<>()));
-    copy.scanRows(
+    findAttempts(
         range.partition(),
-        copy.createSearchQuery(
-            events.get(0).openSource().getEntityId(),
-            attemptsByIdentity.keySet().stream().map(Identity::key).collect(Collectors.toSet()),
-            events),
-        (rows, next) -> {
-          for (ScanRow row : rows) {
-            RecordCursor record = RecordCursor.openRecord(row.record());
-            List<Attempt> attempts = attemptsByIdentity.get(new Identity(record));
-            if (attempts != null) {
-              RecordOrigin origin = RecordOrigin.readFrom(RekeyCopy.openSuffix(row));
-              attempts.add(
-                  new Attempt(row.offset(), record.getTimeMillis(), origin, readValue(record)));
-            }
-          }
-          next.run();
-        },
-        () -> {
+        events.get(0).openSource().getEntityId(),
+        events.stream().map(event -> new Identity(event.openSource())).toList(),
+        events,
+        attemptsByIdentity -> {
           Map<Long, RecordKind> kinds = new HashMap<>();
-          attemptsByIdentity.values().forEach(attempts -> addKinds(attempts, kinds));
+          attemptsByIdentity.values().forEach(attempts -> kinds.putAll(computeKinds(attempts)));
           callback.accept(kinds);
         });
   }
 
-  private static void addKinds(List<Attempt> attempts, Map<Long, RecordKind> kinds) {
-    attempts.sort(Comparator.comparingLong(Attempt::offset));
+  /**
+   * Finds the records of {@code identities} that {@code events} can depend on: those that arrived
+   * shortly before them, with any event time, and earlier ones with a close event time.
+   */
+  void findAttempts(
+      int partition,
+      int entityId,
+      Collection<Identity> identities,
+      List<Event> events,
+      Consumer<Map<Identity, List<Attempt>>> callback) {
+    Map<Identity, List<Attempt>> attemptsByIdentity = new HashMap<>();
+    identities.forEach(identity -> attemptsByIdentity.put(identity, new ArrayList<>()));
+    BiConsumer<List<ScanRow>, Runnable> handler =
+        (rows, next) -> {
+          rows.forEach(row -> addAttempt(row, attemptsByIdentity));
+          next.run();
+        };
+    List<ScanQuery.Key> keys =
+        identities.stream().map(Identity::key).distinct().map(ScanQuery.Key::new).toList();
+    RecordFilter filter = RecordFilter.selectEventIds(events.stream().map(Event::openSource));
+    LongSummaryStatistics eventTimes =
+        events.stream().mapToLong(event -> event.openSource().getTimeMillis()).summaryStatistics();
+    LongSummaryStatistics logAppendTimes =
+        events.stream().mapToLong(event -> event.origin().logAppendTime()).summaryStatistics();
+    long minLogAppendTime = logAppendTimes.getMin() - SEARCH_RADIUS_MILLIS;
+    ScanQuery recentQuery =
+        createQuery(entityId, keys, Long.MIN_VALUE, Long.MAX_VALUE)
+            .withFilter(filter.withLogAppendTimes(minLogAppendTime, logAppendTimes.getMax()));
+    ScanQuery earlierQuery =
+        createQuery(
+                entityId,
+                keys,
+                eventTimes.getMin() - SEARCH_RADIUS_MILLIS,
+                eventTimes.getMax() + SEARCH_RADIUS_MILLIS)
+            .withFilter(filter.withLogAppendTimes(Long.MIN_VALUE, minLogAppendTime - 1));
+    copy.scanRows(
+        partition,
+        recentQuery,
+        handler,
+        () ->
+            copy.scanRows(
+                partition, earlierQuery, handler, () -> callback.accept(attemptsByIdentity)));
+  }
+
+  private ScanQuery createQuery(
+      int entityId, List<ScanQuery.Key> keys, long startTime, long endTime) {
+    return new ScanQuery(
+        ScanQuery.Kind.REKEYED_EVENTS,
+        entityId,
+        List.of(),
+        new EventSelection(range.streamId(), startTime, endTime),
+        keys);
+  }
+
+  private void addAttempt(ScanRow row, Map<Identity, List<Attempt>> attemptsByIdentity) {
+    RecordCursor record = RecordCursor.openRecord(row.record());
+    List<Attempt> attempts = attemptsByIdentity.get(new Identity(record));
+    if (attempts != null) {
+      RecordOrigin origin = RecordOrigin.readFrom(RekeyCopy.openSuffix(row));
+      attempts.add(
+          new Attempt(
+              row.offset(),
+              record.getTimeMillis(),
+              origin,
+              readValue(record),
+              copy.createEvent(row) != null));
+    }
+  }
+
+  /** Returns the changed kinds of one identity's records, by offset. */
+  static Map<Long, RecordKind> computeKinds(List<Attempt> records) {
+    // Release 0.3.0 ignores a scan's filter, so both searches can yield a record.
+    List<Attempt> attempts =
+        records.stream().distinct().sorted(Comparator.comparingLong(Attempt::offset)).toList();
+    Map<Long, RecordKind> kinds = new HashMap<>();
     Map<@Nullable Object, Attempt> windowStartsByValue = new HashMap<>();
     for (int index = 0; index < attempts.size(); index++) {
       Attempt attempt = attempts.get(index);
@@ -117,6 +188,7 @@ record RekeyConflicts(RekeyCopy copy, RekeyRange range, StreamSchema stream) {
         kinds.put(attempt.offset(), firstKind);
       }
     }
+    return kinds;
   }
 
   /**
@@ -129,11 +201,6 @@ record RekeyConflicts(RekeyCopy copy, RekeyRange range, StreamSchema stream) {
         kind.matchesOnlyItsTime()
             && earlier.stream()
                 .filter(each -> !each.origin().kind().matchesOnlyItsTime())
-                // The verdict must not depend on the other events of the page.
-                .filter(
-                    each ->
-                        Math.abs(each.eventTime() - attempt.eventTime())
-                            < RekeyCopy.SEARCH_RADIUS_MILLIS)
                 .anyMatch(attempt::isInWindowOf);
     if (earlier.stream().anyMatch(each -> attempt.hasTimeOf(each) && attempt.hasValueOf(each))) {
       return hasWindowStart ? RecordKind.selectAliasKind(kind.isConflict(), false) : kind;
@@ -143,7 +210,7 @@ record RekeyConflicts(RekeyCopy copy, RekeyRange range, StreamSchema stream) {
         : kind;
   }
 
-  private @Nullable Object readValue(RecordCursor record) {
+  @Nullable Object readValue(RecordCursor record) {
     int index = Objects.requireNonNull(stream.findKey(range.entityId())).fieldIndex();
     return ScalarValues.getField(record, index, stream.fields().get(index).type());
   }

@@ -18,9 +18,7 @@ import io.freshpipe.protocol.scan.ScanRow;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -33,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * journal/rekeying.md.
  */
 final class RekeyCopy {
-  /** A record depends on the start of its resend window, which depends on the start of another. */
-  static final long SEARCH_RADIUS_MILLIS = 2 * RecordTimes.RESEND_WINDOW_MILLIS;
-
   private static final long PACING_INTERVAL_NANOS = 20 * Scheduler.MILLISECOND;
   private static final long PAUSE_INTERVAL_NANOS = 250 * Scheduler.MILLISECOND;
 
@@ -44,6 +39,7 @@ final class RekeyCopy {
   private final RekeyRange range;
   private final Consumer<RekeyRange.Result> callback;
   private final StreamSchema stream;
+  private final long addedTime;
   private final List<StreamSchema.KeyBinding> earlierKeys;
   private final Iterator<StreamSchema.KeyBinding> sourceKeys;
   private final BiFunction<RecordCursor, RecordOrigin, @Nullable EncodedEvent> encoder;
@@ -78,6 +74,7 @@ final class RekeyCopy {
     this.callback = callback;
     StreamSchema.KeyBinding key = Objects.requireNonNull(stream.findKey(range.entityId()));
     this.stream = stream;
+    addedTime = key.addedTime();
     earlierKeys = stream.keys().subList(0, stream.keys().indexOf(key));
     sourceKeys = earlierKeys.iterator();
     encoder = core.getEncoder().createRekeyEncoder(stream, key);
@@ -131,21 +128,6 @@ final class RekeyCopy {
         minOffset,
         maxOffset,
         0);
-  }
-
-  /** Selects all records of {@code keys} whose event times are near those of {@code events}. */
-  ScanQuery createSearchQuery(int entityId, Set<String> keys, List<Event> events) {
-    LongSummaryStatistics times =
-        events.stream().mapToLong(event -> event.openSource().getTimeMillis()).summaryStatistics();
-    return new ScanQuery(
-        ScanQuery.Kind.REKEYED_EVENTS,
-        entityId,
-        List.of(),
-        new EventSelection(
-            range.streamId(),
-            times.getMin() - SEARCH_RADIUS_MILLIS,
-            times.getMax() + SEARCH_RADIUS_MILLIS),
-        keys.stream().map(ScanQuery.Key::new).toList());
   }
 
   /**
@@ -259,7 +241,6 @@ final class RekeyCopy {
             .map(this::createEvent)
             .filter(Objects::nonNull)
             .toList();
-    long addedTime = Objects.requireNonNull(stream.findKey(range.entityId())).addedTime();
     events.stream()
         .filter(
             event ->
@@ -280,7 +261,7 @@ final class RekeyCopy {
   }
 
   private void convertRetries(List<Event> events, Runnable onCopied) {
-    RekeyPartialWrites partialWrites = new RekeyPartialWrites(this);
+    RekeyPartialWrites partialWrites = new RekeyPartialWrites(conflicts);
     List<Event> candidates =
         events.stream().filter(event -> event.mayHaveOtherSource() && event.isLiveEvent()).toList();
     for (StreamSchema.KeyBinding key : earlierKeys) {
@@ -314,6 +295,7 @@ final class RekeyCopy {
     RekeyResends.findResentEvents(
         this,
         range,
+        addedTime,
         events.stream().filter(this::mayHaveResend).toList(),
         resentOffsets ->
             writeEvents(

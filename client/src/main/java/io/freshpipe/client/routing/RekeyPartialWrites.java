@@ -3,11 +3,13 @@ package io.freshpipe.client.routing;
 import static io.freshpipe.protocol.record.RecordTimes.RESEND_WINDOW_MILLIS;
 
 import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.routing.RekeyConflicts.Attempt;
+import io.freshpipe.client.routing.RekeyConflicts.Identity;
 import io.freshpipe.client.routing.RekeyCopy.Event;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordKind;
 import io.freshpipe.protocol.record.RecordOrigin;
 import io.freshpipe.protocol.record.RecordTimes;
-import io.freshpipe.protocol.scan.ScanRow;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +17,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -26,16 +29,14 @@ import org.jspecify.annotations.Nullable;
  * another attempt. The added key's leader would take those for two events.
  */
 final class RekeyPartialWrites {
-  private final RekeyCopy copy;
-  private final Map<Location, Search> searches = new LinkedHashMap<>();
+  private final RekeyConflicts conflicts;
+  private final Map<Location, Map<Identity, List<Event>>> searches = new LinkedHashMap<>();
   private final Set<Long> retryOffsets = new HashSet<>();
 
   private record Location(int entityId, int partition) {}
 
-  private record Search(Set<String> keys, Map<String, List<Event>> eventsById) {}
-
-  RekeyPartialWrites(RekeyCopy copy) {
-    this.copy = copy;
+  RekeyPartialWrites(RekeyConflicts conflicts) {
+    this.conflicts = conflicts;
   }
 
   /** Adds a search of {@code events} under the key for which {@code encoder} encodes them. */
@@ -46,14 +47,10 @@ final class RekeyPartialWrites {
       if (encoded != null) {
         EncodedEvent.KeyRecord target = encoded.getRecords().get(0);
         RecordCursor record = RecordCursor.openRecord(target.bytes());
-        Search search =
-            searches.computeIfAbsent(
-                new Location(record.getEntityId(), target.partition()),
-                unused -> new Search(new HashSet<>(), new HashMap<>()));
-        search.keys().add(record.decodeKey());
-        search
-            .eventsById()
-            .computeIfAbsent(record.decodeEventId(), unused -> new ArrayList<>())
+        searches
+            .computeIfAbsent(
+                new Location(record.getEntityId(), target.partition()), unused -> new HashMap<>())
+            .computeIfAbsent(new Identity(record), unused -> new ArrayList<>())
             .add(event);
       }
     }
@@ -61,53 +58,55 @@ final class RekeyPartialWrites {
 
   /** Passes the offsets of the events that are retries to {@code callback}. */
   void findRetries(Consumer<Set<Long>> callback) {
-    runNextSearch(searches.entrySet().iterator(), callback);
+    runNextSearch(searches.keySet().iterator(), callback);
   }
 
-  private void runNextSearch(
-      Iterator<Map.Entry<Location, Search>> remaining, Consumer<Set<Long>> callback) {
+  private void runNextSearch(Iterator<Location> remaining, Consumer<Set<Long>> callback) {
     if (!remaining.hasNext()) {
       callback.accept(retryOffsets);
       return;
     }
-    Map.Entry<Location, Search> entry = remaining.next();
-    Search search = entry.getValue();
-    copy.scanRows(
-        entry.getKey().partition(),
-        copy.createSearchQuery(
-            entry.getKey().entityId(),
-            search.keys(),
-            search.eventsById().values().stream().flatMap(List::stream).toList()),
-        (rows, next) -> {
-          rows.forEach(row -> compareRow(row, search));
-          next.run();
-        },
-        () -> runNextSearch(remaining, callback));
+    Location location = remaining.next();
+    Map<Identity, List<Event>> eventsByIdentity = Objects.requireNonNull(searches.get(location));
+    conflicts.findAttempts(
+        location.partition(),
+        location.entityId(),
+        eventsByIdentity.keySet(),
+        eventsByIdentity.values().stream().flatMap(List::stream).toList(),
+        attemptsByIdentity -> {
+          eventsByIdentity.forEach(
+              (identity, events) ->
+                  addRetries(
+                      events,
+                      location.entityId(),
+                      Objects.requireNonNull(attemptsByIdentity.get(identity))));
+          runNextSearch(remaining, callback);
+        });
   }
 
-  private void compareRow(ScanRow row, Search search) {
-    List<Event> events =
-        search.eventsById().get(RecordCursor.openRecord(row.record()).decodeEventId());
-    Event other = events == null ? null : copy.createEvent(row);
-    if (events != null && other != null && other.isLiveEvent()) {
-      events.stream()
-          .filter(event -> isRetry(event, other))
-          .forEach(event -> retryOffsets.add(event.row().offset()));
+  /**
+   * A retry that changed the added key's value is an alias under the other key, but yields an
+   * event.
+   */
+  private void addRetries(List<Event> events, int otherEntityId, List<Attempt> attempts) {
+    Map<Long, RecordKind> kinds = RekeyConflicts.computeKinds(attempts);
+    for (Attempt other : attempts) {
+      RecordKind kind = kinds.getOrDefault(other.offset(), other.origin().kind());
+      if (other.isCopied() && !kind.isAlias() && !other.origin().isBackfill()) {
+        events.stream()
+            .filter(event -> isRetry(event, otherEntityId, other))
+            .forEach(event -> retryOffsets.add(event.row().offset()));
+      }
     }
   }
 
   /** The order is total, so that exactly one of two attempts is copied as an event. */
-  private static boolean isRetry(Event event, Event other) {
+  private boolean isRetry(Event event, int otherEntityId, Attempt other) {
     RecordCursor record = event.openSource();
-    RecordCursor otherRecord = other.openSource();
     long delayMillis = event.origin().logAppendTime() - other.origin().logAppendTime();
-    return (delayMillis == 0 ? otherRecord.getEntityId() < record.getEntityId() : delayMillis > 0)
+    return (delayMillis == 0 ? otherEntityId < record.getEntityId() : delayMillis > 0)
         && delayMillis <= RESEND_WINDOW_MILLIS
-        && !RecordTimes.areCopyTimes(record.getTimeMillis(), otherRecord.getTimeMillis())
-        && decodeAddedKey(event).equals(decodeAddedKey(other));
-  }
-
-  private static String decodeAddedKey(Event event) {
-    return RecordCursor.openRecord(event.copy().getRecords().get(0).bytes()).decodeKey();
+        && !RecordTimes.areCopyTimes(record.getTimeMillis(), other.eventTime())
+        && Objects.equals(conflicts.readValue(record), other.value());
   }
 }

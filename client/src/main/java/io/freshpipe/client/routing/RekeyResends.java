@@ -1,11 +1,13 @@
 package io.freshpipe.client.routing;
 
 import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.routing.RekeyConflicts.Identity;
 import io.freshpipe.client.routing.RekeyCopy.Event;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordOrigin;
 import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.scan.EventSelection;
+import io.freshpipe.protocol.scan.RecordFilter;
 import io.freshpipe.protocol.scan.RekeyRange;
 import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
@@ -34,12 +36,6 @@ final class RekeyResends {
   private final Map<Identity, Set<Long>> aliasTimes = new HashMap<>();
   private final Set<Long> resentOffsets = new HashSet<>();
 
-  private record Identity(String key, String eventId) {
-    Identity(RecordCursor record) {
-      this(record.decodeKey(), record.decodeEventId());
-    }
-  }
-
   private RekeyResends(
       RekeyCopy copy, RekeyRange range, List<Event> events, Consumer<Set<Long>> callback) {
     this.copy = copy;
@@ -50,16 +46,39 @@ final class RekeyResends {
 
   /** Passes the offsets of those {@code events} to {@code callback}. Their keys have one entity. */
   static void findResentEvents(
-      RekeyCopy copy, RekeyRange range, List<Event> events, Consumer<Set<Long>> callback) {
+      RekeyCopy copy,
+      RekeyRange range,
+      long keyAddedTime,
+      List<Event> events,
+      Consumer<Set<Long>> callback) {
     if (events.isEmpty()) {
       callback.accept(Set.of());
     } else {
-      new RekeyResends(copy, range, events, callback).scanAliases();
+      new RekeyResends(copy, range, events, callback).scanAliases(keyAddedTime);
     }
   }
 
-  private void scanAliases() {
+  /**
+   * Reads the aliases in the events' resend windows, and those from when producers wrote the key.
+   */
+  private void scanAliases(long keyAddedTime) {
     events.forEach(event -> aliasTimes.put(new Identity(event.openSource()), new HashSet<>()));
+    RecordFilter filter = RecordFilter.selectEventIds(events.stream().map(Event::openSource));
+    long maxTime =
+        events.stream().mapToLong(event -> event.origin().logAppendTime()).max().orElseThrow()
+            + RekeyConflicts.SEARCH_RADIUS_MILLIS;
+    long minLaterTime = Math.max(maxTime + 1, keyAddedTime - RekeyConflicts.SEARCH_RADIUS_MILLIS);
+    scanAliases(
+        filter.withLogAppendTimes(Long.MIN_VALUE, maxTime),
+        ScanQuery.LATEST_OFFSET,
+        () ->
+            scanAliases(
+                filter.withLogAppendTimes(minLaterTime, Long.MAX_VALUE),
+                range.historyEndOffset(),
+                () -> searchNextEvent(events.iterator())));
+  }
+
+  private void scanAliases(RecordFilter filter, long maxOffset, Runnable onEnd) {
     ScanQuery query =
         new ScanQuery(
             ScanQuery.Kind.ALIASES,
@@ -72,18 +91,18 @@ final class RekeyResends {
                 .map(ScanQuery.Key::new)
                 .toList(),
             events.stream().mapToLong(event -> event.row().offset()).min().orElseThrow(),
-            ScanQuery.LATEST_OFFSET,
+            maxOffset,
             0);
     copy.scanRecords(
         range.partition(),
-        query,
+        query.withFilter(filter),
         alias -> {
           Set<Long> times = aliasTimes.get(new Identity(alias));
           if (times != null) {
             times.add(alias.getTimeMillis());
           }
         },
-        () -> searchNextEvent(events.iterator()));
+        onEnd);
   }
 
   private void searchNextEvent(Iterator<Event> remaining) {

@@ -76,10 +76,23 @@ public record RecordEraser(Catalog catalog, long maxId, long batchId) {
 
   /** Replaces each other entity's key that has an erasure, whatever the record's times. */
   public FieldValues replaceErasedFields(RecordCursor record) {
-    // The time is 0, and no erasure has an empty key.
-    ByteBuffer empty = ByteBuffer.allocate(0);
+    return replaceErasedFields(record, 0);
+  }
+
+  /**
+   * Replaces each other entity's key that is erased for an event with the record's id, whose event
+   * time or log append time is {@code time}.
+   */
+  public FieldValues replaceErasedFields(RecordCursor record, long time) {
+    // No erasure has an empty key.
     return Objects.requireNonNull(
-        eraseRecord(record.getStreamId(), record.getEntityId(), empty, empty, record, 0));
+        eraseRecord(
+            record.getStreamId(),
+            record.getEntityId(),
+            ByteBuffer.allocate(0),
+            ByteBuffer.wrap(record.getArray(), record.getEventIdStart(), record.getEventIdLength()),
+            record,
+            time));
   }
 
   /**

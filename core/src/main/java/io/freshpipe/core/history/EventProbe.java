@@ -195,7 +195,9 @@ final class EventProbe {
                   isInResendWindow,
                   record.isAlias()
                       ? StoredEvent.UNKNOWN
-                      : new StoredEvent(record.getOffset(), record.getLogAppendTimeMillis())));
+                      : new StoredEvent(record.getOffset(), record.getLogAppendTimeMillis()),
+                  StoredCopy.computeMinTime(
+                      record.getKind(), time, record.getLogAppendTimeMillis())));
     }
   }
 }

@@ -60,6 +60,11 @@ public final class SegmentRange {
     return section == null ? 0 : section.minTime();
   }
 
+  /** Returns an upper bound of the log append times. */
+  public long getMaxLogAppendTime() {
+    return segment.getSummary().maxLogAppendTime();
+  }
+
   /** Returns whether retention may have removed records of a stream and entity. */
   public boolean isPurged(int streamId, int entityId) {
     SectionSummary section = findSection(streamId, entityId);

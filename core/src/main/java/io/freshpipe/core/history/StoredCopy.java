@@ -2,6 +2,8 @@ package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.message.StoredEvent;
 import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.record.RecordKind;
+import io.freshpipe.protocol.record.RecordTimes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasEvent whether any copy that was found is no alias
  * @param isInResendWindow whether a history lookup found a copy whose resend window has the record
  * @param event the closest copy that is no alias
+ * @param minTime the lowest {@link #computeMinTime} of the copies that were found
  */
 public record StoredCopy(
     boolean isConflict,
@@ -22,7 +25,10 @@ public record StoredCopy(
     int batchId,
     boolean hasEvent,
     boolean isInResendWindow,
-    StoredEvent event) {
+    StoredEvent event,
+    long minTime) {
+  private static final long UNKNOWN_TIME = Long.MAX_VALUE;
+
   public StoredCopy(boolean isConflict, long maxLogAppendTime) {
     this(
         isConflict,
@@ -31,7 +37,24 @@ public record StoredCopy(
         RecordBatch.NO_BATCH_ID,
         true,
         false,
-        StoredEvent.UNKNOWN);
+        StoredEvent.UNKNOWN,
+        UNKNOWN_TIME);
+  }
+
+  /**
+   * Returns a lower bound of the time by which an erasure covers the event of a stored record. The
+   * alias of a retry or a conflict has none, and any other alias is in its event's second.
+   */
+  public static long computeMinTime(RecordKind kind, long eventTime, long logAppendTime) {
+    return kind.matchesOnlyItsTime() || kind.isConflict()
+        ? UNKNOWN_TIME
+        : Math.min(
+            kind.isAlias() ? RecordTimes.computeMinCopyTime(eventTime) : eventTime, logAppendTime);
+  }
+
+  /** Returns {@link #minTime}, or 0 if no copy has one. */
+  public long selectMinTime() {
+    return minTime == UNKNOWN_TIME ? 0 : minTime;
   }
 
   /**
@@ -56,6 +79,7 @@ public record StoredCopy(
         Math.max(left.batchId, right.batchId),
         left.hasEvent || right.hasEvent,
         left.isInResendWindow || right.isInResendWindow,
-        closest.event.isKnown() ? closest.event : other.event);
+        closest.event.isKnown() ? closest.event : other.event,
+        Math.min(left.minTime, right.minTime));
   }
 }

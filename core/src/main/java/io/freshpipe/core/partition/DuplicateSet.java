@@ -50,7 +50,8 @@ final class DuplicateSet {
               copy.batchId(),
               copy.hasEvent(),
               copy.isInResendWindow(),
-              copy.event());
+              copy.event(),
+              copy.minTime());
     }
     if (copy != null) {
       long ageMillis =

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -132,6 +133,8 @@ final class RecentIds {
   private boolean hasExactTime;
   private long maxOffset;
   private long minCopyLogAppendTime;
+  // A late event's slot has only the low bits of its time, which is taken to be at least this.
+  private long minLateEventTime;
   private long maxBackfillTime = Long.MIN_VALUE;
   // The range of the backfill rows that are not on a whole second.
   private long minFractionalRowTime = Long.MAX_VALUE;
@@ -294,6 +297,7 @@ final class RecentIds {
    */
   @Nullable StoredCopy findCopy(long eventTime, boolean isLive, long nowMillis) {
     readsLaggedFlag = false;
+    minLateEventTime = 0;
     return findCopySince(Long.MIN_VALUE, eventTime, isLive, nowMillis);
   }
 
@@ -306,13 +310,16 @@ final class RecentIds {
       RecordCursor record, boolean isLive, long nowMillis, Catalog catalog) {
     long eventTime = record.getTimeMillis();
     readsLaggedFlag = true;
+    minLateEventTime = 0;
     StoredCopy copy = findCopySince(Long.MIN_VALUE, eventTime, isLive, nowMillis);
     StreamSchema stream = copy == null ? null : catalog.findStream(record.getStreamId());
     if (stream == null) {
       return copy;
     }
     long minLogAppendTime = stream.getExpiredRecords().findMinLogAppendTime(eventTime);
-    if (minLogAppendTime != Long.MIN_VALUE) {
+    if (minLogAppendTime != Long.MIN_VALUE || catalog.getErasures().lastId() != 0) {
+      // Clients reject an expired event, each by its own clock.
+      minLateEventTime = stream.computeExpiryTime(nowMillis) - TimeUnit.DAYS.toMillis(1);
       copy = findCopySince(minLogAppendTime, eventTime, isLive, nowMillis);
     }
     if (copy != null && copy.isConflict()) {
@@ -420,10 +427,24 @@ final class RecentIds {
                     batchId,
                     isEvent,
                     /* isInResendWindow= */ false,
-                    event));
+                    event,
+                    computeMinTime(slots[slot + 1], isEvent, batchId, event)));
       }
     }
     return copy;
+  }
+
+  /** Returns the {@link StoredCopy#minTime} of a slot with the selected hash. */
+  private long computeMinTime(long fields, boolean isEvent, int tag, StoredEvent event) {
+    long secondStart = getTimeMillis(fields) - 999;
+    long minEventTime =
+        (fields & PACKED_FLAG) != 0 ? secondStart - MAX_PACKED_DELAY_MILLIS : minLateEventTime;
+    return StoredCopy.computeMinTime(
+        isEvent
+            ? RecordKind.EVENT
+            : RecordKind.selectAliasKind(tag == CONFLICT_TAG, (fields & RETRY_FLAG) != 0),
+        isLive(fields) ? decodeEventTime(fields, minEventTime) : backfillSlotTime,
+        Math.max(secondStart, event.logAppendTime()));
   }
 
   /** Returns whether a slot with the selected hash is of a live record at {@code eventTime}. */

@@ -116,8 +116,8 @@ final class WriteAppender {
       boolean mayHaveSurrogate = fields instanceof ErasedFields;
       if (closestCopy != null && closestCopy.isConflict()) {
         // The copy may have a surrogate, although this record's time is after the erasure.
-        fields = eraser.replaceErasedFields(cursor);
-        mayHaveSurrogate = fields instanceof ErasedFields;
+        mayHaveSurrogate = eraser.replaceErasedFields(cursor) instanceof ErasedFields;
+        fields = eraser.replaceErasedFields(cursor, closestCopy.selectMinTime());
       } else if (mayHaveSurrogate) {
         fields =
             RecordEraser.forCollectedBatch(host.getCatalog()).eraseLogRecord(cursor, logAppendTime);

@@ -301,7 +301,8 @@ public final class RekeyWorker {
               Math.min(
                   getEndOffset(partition, isHistory),
                   start.copiedOffset() + (isHistory ? rangeOffsets : DEFAULT_RANGE_OFFSETS)),
-              isHistory);
+              isHistory,
+              start.endOffset());
       runningPartitions.add(partition);
       copier.copyRange(
           range,

@@ -70,12 +70,21 @@ final class ChunkReader implements Closeable {
   static List<Source> listSources(ScanPass pass, List<SegmentRange> ranges) {
     int entityId = pass.getQuery().entityId();
     List<Source> sources = new ArrayList<>();
+    long minLogAppendTime = Long.MIN_VALUE;
     for (SegmentRange range : ranges) {
+      boolean overlapsFilter =
+          pass.getQuery()
+              .filter()
+              .overlapsLogAppendTimes(minLogAppendTime, range.getMaxLogAppendTime());
+      if (range.coversWholeSegment()) {
+        minLogAppendTime = range.getMaxLogAppendTime();
+      }
       for (ScanPass.StreamInput input : pass.getInputs()) {
         int streamId = input.schema().id();
         long minTime = range.getMinEventTime(streamId, entityId);
         long maxTime = range.getMaxEventTime(streamId, entityId);
-        if (range.getRecordCount(streamId, entityId) > 0
+        if (overlapsFilter
+            && range.getRecordCount(streamId, entityId) > 0
             && range.getLastOffset() >= pass.getQuery().minOffset()
             && range.getFirstOffset() <= pass.getQuery().maxOffset()
             && maxTime >= input.startTime()
@@ -218,6 +227,9 @@ final class ChunkReader implements Closeable {
       byte[] eventId,
       long offset,
       boolean isBackfill) {
+    if (!pass.getQuery().filter().containsRecord(eventId, stored.getLogAppendTimeMillis())) {
+      return;
+    }
     FieldValues record = pass.eraseRecord(input.schema().id(), key, eventId, stored);
     if (record == null) {
       return;

@@ -29,15 +29,15 @@ class StoredCopyTest {
 
     assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START, "blocked", 5L), true))
         .usingRecursiveComparison()
-        .ignoringFields("event")
+        .ignoringFields("event", "minTime")
         .isEqualTo(new StoredCopy(false, 0));
     assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START, "blocked", 6L), true))
         .usingRecursiveComparison()
-        .ignoringFields("event")
+        .ignoringFields("event", "minTime")
         .isEqualTo(new StoredCopy(true, 0));
     assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START), false))
         .usingRecursiveComparison()
-        .ignoringFields("event")
+        .ignoringFields("event", "minTime")
         .isEqualTo(new StoredCopy(true, 0));
     assertThat(replica.findCopy(TestEvent.create("a", "imported", SECOND_START), false))
         .isNotNull();
@@ -109,7 +109,7 @@ class StoredCopyTest {
     for (long amount = 1; amount <= 2; amount++) {
       assertThat(replica.findCopy(TestEvent.create("a", "1", SECOND_START, amount, null), true))
           .usingRecursiveComparison()
-          .ignoringFields("event")
+          .ignoringFields("event", "minTime")
           .isEqualTo(new StoredCopy(false, START_MILLIS + amount));
     }
     assertThat(

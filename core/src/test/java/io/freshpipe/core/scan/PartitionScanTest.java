@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.freshpipe.client.Features;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.history.OfflineHistory;
+import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.HeapBudget;
@@ -24,8 +25,10 @@ import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.ReadArguments;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordWriter;
 import io.freshpipe.protocol.scan.EventSelection;
+import io.freshpipe.protocol.scan.RecordFilter;
 import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
 import java.io.IOException;
@@ -329,6 +332,61 @@ class PartitionScanTest {
       assertThat(decodeFeatures(row, 1).getIncompleteFeatures())
           .isEqualTo(row.time() < START_TIME + 999 ? List.of("spend", "total") : List.of());
     }
+  }
+
+  @Test
+  void filterSelectsEventIdsAndLogAppendTimes() throws IOException {
+    for (int seed = 0; seed < 20; seed++) {
+      createEvents(seed);
+      long minTime = START_TIME + 5L * random.nextInt(600);
+      long maxTime = minTime + 5L * random.nextInt(200);
+      List<Event> selected = events.stream().filter(_ -> random.nextBoolean()).toList();
+      RecordFilter filter =
+          RecordFilter.selectEventIds(selected.stream().map(PartitionScanTest::openRecord))
+              .withLogAppendTimes(minTime, maxTime);
+
+      assertThat(scanReplicas(createEventQuery(filter)))
+          .extracting(ScanRow::offset)
+          .containsExactlyInAnyOrderElementsOf(
+              selected.stream()
+                  .filter(event -> event.streamId() == 1)
+                  .filter(
+                      event -> event.logAppendTime() >= minTime && event.logAppendTime() <= maxTime)
+                  .map(Event::offset)
+                  .toList());
+    }
+  }
+
+  @Test
+  void filterSkipsTheSegmentsOfOtherLogAppendTimes() throws IOException {
+    createEvents(1);
+    long time = START_TIME + 5 * 300;
+    ScanQuery query = createEventQuery(RecordFilter.ALL.withLogAppendTimes(time, time));
+    List<SegmentRange> ranges = createReplica().ranges();
+    ScanPass pass = new ScanPass(query, new ScanPosition(new byte[0]), catalog, List.of());
+
+    assertThat(ranges).hasSizeGreaterThan(3);
+    assertThat(ChunkReader.listSources(pass, ranges))
+        .filteredOn(source -> source.range() != null)
+        .singleElement()
+        .matches(source -> source.minRank().offset() <= 300 && source.maxRank().offset() >= 300);
+  }
+
+  private static ScanQuery createEventQuery(RecordFilter filter) {
+    return new ScanQuery(
+            ScanQuery.Kind.EVENTS,
+            1,
+            List.of(),
+            new EventSelection(1, 0, Long.MAX_VALUE),
+            List.of())
+        .withFilter(filter);
+  }
+
+  private static RecordCursor openRecord(Event event) {
+    RecordCursor record = new RecordCursor();
+    encodeEvent(event).resetCursor(record);
+    record.next();
+    return record;
   }
 
   @Test

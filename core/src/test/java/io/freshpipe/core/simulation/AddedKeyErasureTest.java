@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Erasures before and during a rekey, until their batches are complete. */
 class AddedKeyErasureTest {
@@ -235,28 +234,33 @@ class AddedKeyErasureTest {
     checkUntilErasuresComplete(() -> assertThat(readAmounts()).isEqualTo(List.of(1L)));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The alias of a conflict has the surrogate of every key with an erasure",
-      withExceptions = InvariantViolation.class)
-  void changedRetryOfALaterEventHasNoSurrogateUnderTheAddedKey() {
-    writeChangedRetryAndAddKey(/* isFirstAttemptErased= */ false);
-    test.applyPipeline(
-        1,
-        "views: {devices: {version: 1, entity: ip, features: {device: {stream: payments, function: last, value: device, window: 1d}}}}");
-    test.waitUntilReady("devices", 1);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changedRetryHasTheSurrogateOnlyIfItsEventIsErased(boolean isFirstAttemptErased) {
+    writeChangedRetryAndAddKey(isFirstAttemptErased);
 
-    Object device = test.readKey(client, new KeyRead("devices", IP)).features().getValue("device");
-    if (SURROGATE.equals(device)) {
-      throw new InvariantViolation("erasure", "a later event has the surrogate");
-    }
-    assertThat(device).isEqualTo("d");
+    assertThat(readLastDevice()).isEqualTo(isFirstAttemptErased ? SURROGATE : "d");
+  }
+
+  /** The id table has only the low bits of a late event's time. */
+  @ParameterizedTest
+  @CsvSource({"500, false", "700, true"})
+  void changedRetryOfALateEventHasTheSurrogateOnlyIfItsEventIsErased(
+      int delaySeconds, boolean isErased) {
+    test.runCommand(1, new AdminCommand.Erase("device", "d", true, 1, 2));
+    test.timeline.runFor(600 * SECOND);
+    long time = test.timeline.getWallMillis();
+    Map<String, Object> event = new HashMap<>(Map.of("event_id", "p", "card", "c", "device", "d"));
+    event.putAll(Map.of("event_time", time - 1000L * delaySeconds, "ip", "other"));
+    test.writeEvents(client, STREAM, List.of(event));
+    event.putAll(Map.of("event_time", time, "ip", IP));
+    test.writeEvents(client, STREAM, List.of(event));
+    test.applyPipeline(1, NEW_KEY);
+
+    assertThat(readLastDevice()).isEqualTo(isErased ? SURROGATE : "d");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The device's alias has the card's surrogate, so the rekey copies it from both keys",
-      withExceptions = InvariantViolation.class)
   void twoChangedRetriesWithDifferentKeysCountOnceUnderTheAddedKey() {
     test.runCommand(1, new AdminCommand.Erase("card", "c", true, 1, 2));
     test.waitUntil(this::areErasuresComplete);
@@ -283,9 +287,6 @@ class AddedKeyErasureTest {
     test.applyPipeline(1, NEW_KEY);
     test.waitUntilReady("ips", 1);
 
-    if (readAmounts().equals(List.of(1L, 1L))) {
-      throw new InvariantViolation("rekey", "both retries count");
-    }
     assertThat(readAmounts()).isEqualTo(List.of(1L));
   }
 
@@ -370,6 +371,14 @@ class AddedKeyErasureTest {
             ip);
     assertThat(test.writeEvents(client, STREAM, List.of(event)))
         .allMatch(WriteResult::isAcknowledged);
+  }
+
+  private Object readLastDevice() {
+    test.applyPipeline(
+        1,
+        "views: {devices: {version: 1, entity: ip, features: {device: {stream: payments, function: last, value: device, window: 1d}}}}");
+    test.waitUntilReady("devices", 1);
+    return test.readKey(client, new KeyRead("devices", IP)).features().getValue("device");
   }
 
   private Features readCard() {

@@ -29,6 +29,7 @@ final class RekeyFixture implements AutoCloseable {
   final DirectedCluster test;
   final SimulatedCluster cluster;
   final Timeline timeline;
+  final SimulatedRekeyWorkers workers;
   final List<RekeyRange> startedRanges = new ArrayList<>();
   boolean areLastCopiesStalled;
 
@@ -45,7 +46,8 @@ final class RekeyFixture implements AutoCloseable {
             fields: {amount: long, card: string, device: string, ip: string}
             keys: {card: card, device: device}
         """);
-    new SimulatedRekeyWorkers(cluster, rangeOffsets, this::wrapCopier).startWorkers();
+    workers = new SimulatedRekeyWorkers(cluster, rangeOffsets, this::wrapCopier);
+    workers.startWorkers();
   }
 
   StreamSchema.KeyBinding findKey() {

@@ -248,9 +248,6 @@ class RekeyLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The search for a retry's first attempt covers only 250 s of event time",
-      withExceptions = AssertionFailedError.class)
   void retryOfALateEventWithAnotherValueCountsForThatValue() {
     startCluster(3, 1);
     writeEvent(1, Map.of("card", "c", "ip", "other", "event_time", startTime - 300_000));

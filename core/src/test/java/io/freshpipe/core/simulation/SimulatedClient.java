@@ -30,6 +30,7 @@ final class SimulatedClient implements ClientTransport {
   private final Map<Long, SimulatedProcess> connections = new HashMap<>();
   private IntFunction<SimulatedClient> forwarders;
   private long routingBytes;
+  private long scanPageBytes;
   private Executor thread = Runnable::run;
   private long timerDueNanos = Long.MAX_VALUE;
 
@@ -142,6 +143,8 @@ final class SimulatedClient implements ClientTransport {
                 WireCodec.writeResponse(response, writer);
                 if (response instanceof Response.Routing) {
                   routingBytes += writer.getSize();
+                } else if (response instanceof Response.ScanPage) {
+                  scanPageBytes += writer.getSize();
                 }
                 transmit(
                     nodeId,
@@ -155,6 +158,10 @@ final class SimulatedClient implements ClientTransport {
 
   long getRoutingBytes() {
     return routingBytes;
+  }
+
+  long getScanPageBytes() {
+    return scanPageBytes;
   }
 
   /** Makes nodes forward this client's writes, each with its client in {@code clientsByNode}. */

@@ -1,7 +1,9 @@
 package io.freshpipe.core.simulation;
 
 import io.freshpipe.core.rekey.RekeyWorker;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
@@ -11,6 +13,7 @@ final class SimulatedRekeyWorkers {
   private final long rangeOffsets;
   private final UnaryOperator<RekeyWorker.Copier> wrapCopier;
   private final Set<SimulatedProcess> workerProcesses = new HashSet<>();
+  private final List<SimulatedClient> clients = new ArrayList<>();
 
   SimulatedRekeyWorkers(
       SimulatedCluster cluster, long rangeOffsets, UnaryOperator<RekeyWorker.Copier> wrapCopier) {
@@ -19,12 +22,17 @@ final class SimulatedRekeyWorkers {
     this.wrapCopier = wrapCopier;
   }
 
+  long countScanPageBytes() {
+    return clients.stream().mapToLong(SimulatedClient::getScanPageBytes).sum();
+  }
+
   /** Also starts them in the processes that start later. */
   void startWorkers() {
     for (SimulatedMachine machine : cluster.getMachines()) {
       SimulatedProcess process = machine.getProcess();
       if (process != null && workerProcesses.add(process)) {
         SimulatedClient client = new SimulatedClient(cluster, machine.getId());
+        clients.add(client);
         client.moveToProcess(process);
         RekeyWorker.Copier copier =
             wrapCopier.apply(

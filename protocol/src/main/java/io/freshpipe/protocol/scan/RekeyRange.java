@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param startVersion that of the rekey's progress
  * @param isHistory whether the events precede the rekey's start. No rate limits the later ones, or
  *     the copies might never catch up
+ * @param historyEndOffset the partition's last offset at the rekey's start
  */
 public record RekeyRange(
     int streamId,
@@ -17,7 +18,8 @@ public record RekeyRange(
     int partition,
     long minOffset,
     long maxOffset,
-    boolean isHistory) {
+    boolean isHistory,
+    long historyEndOffset) {
   /** The limit on the ranges of history that one node copies at once for a key. */
   public static final int MAX_COUNT_PER_NODE = 2;
 

@@ -17,6 +17,7 @@ import java.util.List;
  * @param maxOffset later records are ignored
  * @param evaluatedAt the time of a {@link Kind#LOOKUP}'s answers
  * @param erasureId the last erasure to apply, so that all scans of a command agree
+ * @param filter only for a query without views. Earlier builds ignore it
  */
 public record ScanQuery(
     Kind kind,
@@ -27,7 +28,8 @@ public record ScanQuery(
     long minOffset,
     long maxOffset,
     long evaluatedAt,
-    long erasureId) {
+    long erasureId,
+    RecordFilter filter) {
   /** The {@code erasureId} that covers every erasure before the scan. */
   public static final long LATEST_ERASURE = Long.MAX_VALUE;
 
@@ -113,7 +115,17 @@ public record ScanQuery(
       long minOffset,
       long maxOffset,
       long evaluatedAt) {
-    this(kind, entityId, viewIds, events, keys, minOffset, maxOffset, evaluatedAt, LATEST_ERASURE);
+    this(
+        kind,
+        entityId,
+        viewIds,
+        events,
+        keys,
+        minOffset,
+        maxOffset,
+        evaluatedAt,
+        LATEST_ERASURE,
+        RecordFilter.ALL);
   }
 
   /** Creates a query of all records that have been acknowledged. */
@@ -124,7 +136,21 @@ public record ScanQuery(
 
   public ScanQuery withErasureId(long id) {
     return new ScanQuery(
-        kind, entityId, viewIds, events, keys, minOffset, maxOffset, evaluatedAt, id);
+        kind, entityId, viewIds, events, keys, minOffset, maxOffset, evaluatedAt, id, filter);
+  }
+
+  public ScanQuery withFilter(RecordFilter newFilter) {
+    return new ScanQuery(
+        kind,
+        entityId,
+        viewIds,
+        events,
+        keys,
+        minOffset,
+        maxOffset,
+        evaluatedAt,
+        erasureId,
+        newFilter);
   }
 
   public boolean isLookup() {
@@ -151,12 +177,16 @@ public record ScanQuery(
         });
     output.writeLong(maxOffset);
     output.writeLong(evaluatedAt);
+    boolean hasFilter = !filter.selectsAllRecords();
     // Earlier builds ignore this, but refuse the kinds that use it.
-    if (minOffset != 0 || erasureId != LATEST_ERASURE) {
+    if (minOffset != 0 || erasureId != LATEST_ERASURE || hasFilter) {
       output.writeLong(minOffset);
     }
-    if (erasureId != LATEST_ERASURE) {
+    if (erasureId != LATEST_ERASURE || hasFilter) {
       output.writeLong(erasureId);
+    }
+    if (hasFilter) {
+      filter.writeTo(output);
     }
     return output.toByteArray();
   }
@@ -178,7 +208,17 @@ public record ScanQuery(
     long evaluatedAt = input.readLong();
     long minOffset = input.hasRemaining() ? input.readLong() : 0;
     long erasureId = input.hasRemaining() ? input.readLong() : LATEST_ERASURE;
+    RecordFilter filter = input.hasRemaining() ? RecordFilter.readFrom(input) : RecordFilter.ALL;
     return new ScanQuery(
-        kind, entityId, viewIds, events, keys, minOffset, maxOffset, evaluatedAt, erasureId);
+        kind,
+        entityId,
+        viewIds,
+        events,
+        keys,
+        minOffset,
+        maxOffset,
+        evaluatedAt,
+        erasureId,
+        filter);
   }
 }
