@@ -21,17 +21,18 @@ The client's rule was too strict, and [was relaxed](bug-former-nodes-block-clien
 **Cost.** After a restore that changes half of the addresses, a client waits up to 3 s for silent former ones. An empty node whose seeds have
 mostly moved joins 3 s later.
 
-**No fix covers a producer that reaches only the copy.** A request over HTTP or the Kafka port names no history, and a new client knows none. Let node 1 of the original be stopped, and a node of the copy run at its address. The links between the copy and the other nodes are cut, which the fault model allows. A producer sends to that address.
+**A producer that reaches only the copy.** A request over HTTP or the Kafka port names no history, and a new client knows none, so the copy takes its writes. A review (a model) noted that `restore --backup` knows both the role and the original's addresses.
+It now refuses a rehearsal, declared or by default, that has a client address of the backup's cluster or of the replacement that ran last (`RoleSelector`). It compares the advertised names, so it misses an alias.
+That costs a rehearsal on an isolated network with the original's host names, which needs other names or ports.
+
+**No fix covers a copy that is not known as a rehearsal**: a cold copy, or a restore without `--role` while the original is stopped. Let node 1 of the original be stopped, and a node of the copy run at its address. The links between the copy and the other nodes are cut, which the fault model allows. A producer sends to that address.
 
 | execution | the copy is | the write must |
 | --- | --- | --- |
 | 1 | a rehearsal, and the producer is the original's | fail |
 | 2 | a restore on partly new machines | succeed |
-| 3 | a rehearsal on an isolated network with the same addresses, and the producer is its own | succeed |
 
-The copy has the same disks and messages in all three, and the producer the same answers. A cold copy has no role, so 1 equals 2. A declared role excludes 2, but then 1 equals 3. So a rule that stops the write in 1 stops a restore or a rehearsal that the manual allows.
-Only the operator can separate them, with another address, or other tokens for the copy. `ClusterCopyTest.newClientThatReachesOnlyACopyWritesNothing` is expected to fail.
+The copy has the same disks and messages in both, and the producer the same answers. So a rule that stops the write in 1 stops a restore that the manual allows. Requiring a role would stop every restore that follows the manual of 0.3.0.
+Only the operator can separate them, with a role, another address, or other tokens for the copy. `ClusterCopyTest.newClientThatReachesOnlyACopyWritesNothing` is expected to fail.
 
-**Tests.** `ClusterCopyTest`, `FirstMetadataRuleTest`, `PeerAdmissionTest`; `scripts/mutate table-of-copy metadata-of-copy`.
-
-A review (a model) found that the proof holds only for a copy with no role, such as a cold copy. The manual forbids execution 3, and a backup has the original's addresses, so `restore` could refuse one of them for a rehearsal.
+**Tests.** `ClusterCopyTest`, `FirstMetadataRuleTest`, `PeerAdmissionTest`, `RestoreRoleTest#rehearsalAtAnAddressOfTheOriginalIsRefused`; `scripts/mutate table-of-copy metadata-of-copy rehearsal-needs-other-addresses`.

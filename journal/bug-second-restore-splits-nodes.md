@@ -6,12 +6,17 @@
 
 **Fix.** Each node of a restored cluster records its membership when it starts (`RestoreJoinRecorder`).
 
-**What remains.** Node 3 never ran in a first restore, which has started on nodes 1 and 2 and is now stopped. It then runs `restore`. In one execution, nodes 1 and 2 start again, and node 3 must have their id. In the other, they are restored again, and need a new id, or [their former disks would be admitted](bug-repeated-restore-admits-missed-node.md).
-The command and the store are equal in both, so no rule of `restore` gives the right id in each. Nothing is lost: node 3 is refused, and its log says to repeat the command. A node could instead discard its restored disk when its peers have a later attempt, but the product deletes no refused node's data by itself.
-`StoreLineageTest#nodesOfASecondRestoreAgreeIfOneThatMissedTheFirstBegins` is expected to fail.
+**A node that never ran in the first restore.** That restore has started on nodes 1 and 2, and is now stopped. Node 3 then runs `restore`. In one execution, nodes 1 and 2 start again, and node 3 must have their id. In the other, they are restored again, and need a new id, or [their former disks would be admitted](bug-repeated-restore-admits-missed-node.md).
+The command and the store are equal in both, so no id is right in each. The command now gives the node none: it leaves `data_dir` empty, and an empty node joins either cluster (`RestoreAttempt.mustJoinEmpty`). Beside a running cluster, it formats the disk as before.
 
-**Cost.** One listing at each start of a restored cluster's node.
+**What remains.** If two nodes that share a partition have missed the first restore, that partition needs one of their disks, so the first to run `restore` gets the first id. If the others are then restored again, it is refused, and must repeat its command. Nothing is lost.
+`StoreLineageTest#nodesOfASecondRestoreAgreeIfOneOfTwoThatMissedTheFirstBegins` is expected to fail. These designs were rejected, unbuilt:
 
-**Test.** `StoreLineageTest#nodesOfASecondRestoreAgreeIfOneHasJoinedTheFirstEmpty`.
+| design | why not |
+| --- | --- |
+| Refuse the command until the cluster runs. | The store shows a running cluster only once partition 0 has a leader, which may need this node. That would block an ordinary node-by-node restore. |
+| A node that has never joined discards its disk when a peer has a later attempt. | An abandoned command also leaves a later attempt. Both nodes would then be empty, and their partition would wait for `recover`. |
 
-A review (a model) found that the proof holds for `restore` alone. A restored disk that has never joined has no data of its own, so its node could safely take its peers' later attempt.
+**Cost.** One listing at each start of a restored cluster's node. A late `restore` watches the store for up to 6 s.
+
+**Tests.** `StoreLineageTest#nodesOfASecondRestoreAgreeIfOneHasJoinedTheFirstEmpty` and `#nodeThatMissedARestoreJoinsEmptyUnlessThatClusterRuns`; `scripts/mutate late-node-of-a-stopped-restore-joins-empty`.

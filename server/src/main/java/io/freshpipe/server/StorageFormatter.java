@@ -21,6 +21,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +122,14 @@ public final class StorageFormatter {
   /** Returns null unless this is a restore with a role; see {@link RestoreAttempt#resolveRole}. */
   public @Nullable RoleRecord findRole() {
     return restore == null ? null : restore.role();
+  }
+
+  /** See {@link RestoreAttempt#mustJoinEmpty}. It is false where {@link #formatStorage} throws. */
+  public boolean mustJoinEmpty(NodeConfig config, LongConsumer sleeper) throws IOException {
+    return restore != null
+        && metadata.findNode(config.getNodeId()) != null
+        && DataDirectory.isEmptyOrAbsent(config.dataDirectory())
+        && restore.attempt().mustJoinEmpty(config.getNodeId(), System.currentTimeMillis(), sleeper);
   }
 
   public ClusterMetadata getMetadata() {

@@ -94,6 +94,15 @@ public final class RestoreCommand implements Callable<Integer> {
     NodeConfig config = NodeConfigFile.readConfig(configOption.path);
     RestorePoint point = ObjectStores.openBackups(config.objectStore()).readRestorePoint(id);
     StorageFormatter formatter = new StorageFormatter(config, point, roleOption.selectRole(point));
+    if (formatter.mustJoinEmpty(config, RoleOption::sleepMillis)) {
+      spec.commandLine()
+          .getOut()
+          .println(
+              "An earlier restore of this backup started without node %d, so %s stays empty. Start the node: it copies the data of the other nodes, whether you restart them or restore them again. %s"
+                  .formatted(
+                      config.getNodeId(), config.dataDirectory(), describeRestorePoint(point)));
+      return;
+    }
     formatter.formatStorage(config);
     spec.commandLine()
         .getOut()

@@ -29,10 +29,12 @@ public final class RoleOption {
         ? new RoleRecord(role, true)
         : new RoleRecord(
             RoleSelector.selectDefaultRole(
-                point,
-                System.currentTimeMillis(),
-                millis -> LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis))),
+                point, System.currentTimeMillis(), RoleOption::sleepMillis),
             false);
+  }
+
+  static void sleepMillis(long millis) {
+    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
   }
 
   /** Returns the consequence of {@code record}, and how to change it. */
@@ -41,7 +43,9 @@ public final class RoleOption {
       case REHEARSAL ->
           "The cluster is a rehearsal, so its erasures do not apply to later restores of the original. If it replaces the original, run 'freshpipe backup set-role'.";
       case REPLACEMENT ->
-          "The cluster is a replacement, so its erasures apply to later restores of the original. If it is a rehearsal, run 'freshpipe backup set-role'.";
+          record.isDeclared()
+              ? "The cluster is a replacement, so its erasures apply to later restores of the original."
+              : "The cluster is a replacement by default. Once it has erased a key, a restore of the original's backups needs 'freshpipe backup set-role' first.";
     };
   }
 }

@@ -67,7 +67,10 @@ class ClusterCopyTest {
     assertThat(cluster.logs).isEmpty();
   }
 
-  /** A producer over HTTP or the Kafka port is in this state at each request. */
+  /**
+   * A producer over HTTP or the Kafka port is in this state at each request. The copy has no role,
+   * since {@code restore} refuses a rehearsal at an address of the original.
+   */
   @Test
   @ExpectedToFail(
       value = "The client gets the same messages as from a restore on partly new machines",

@@ -17,7 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -145,12 +147,53 @@ public record RestoreAttempt(RestorePoint point, ClusterMetadata metadata) {
   /**
    * Returns the role that a node's command records. A cluster that has started keeps its role
    * against a default, which would count that cluster itself as a running replacement. The result
-   * is null if such a cluster has none.
+   * is null if such a cluster has none. A new rehearsal at an address of the original is refused.
    */
   public @Nullable RoleRecord resolveRole(RoleRecord requested) throws IOException {
-    return !requested.isDeclared() && hasStarted()
-        ? RoleRecord.findRecord(point.store(), getFirstId())
-        : requested;
+    if (hasStarted()) {
+      return requested.isDeclared()
+          ? requested
+          : RoleRecord.findRecord(point.store(), getFirstId());
+    }
+    if (requested.role() == RestoreRole.REHEARSAL) {
+      RoleSelector.requireSeparateAddresses(point, metadata.getAddresses());
+    }
+    return requested;
+  }
+
+  /**
+   * Returns whether node {@code nodeId} must stay unformatted, because this attempt has started
+   * without it and has stopped. Its peers may then restart, or begin a new attempt, and an empty
+   * node joins either. The result is false if one of its groups would have two empty replicas.
+   *
+   * @param sleeper blocks for the given milliseconds
+   */
+  public boolean mustJoinEmpty(int nodeId, long nowMillis, LongConsumer sleeper)
+      throws IOException {
+    if (!hasStarted()) {
+      return false;
+    }
+    Set<Integer> recordedIds =
+        ClusterKey.listKeys(point.store(), ClusterKey.Kind.RESTORES).stream()
+            .filter(key -> key.owner().equals(getFirstId()))
+            .map(key -> Math.toIntExact(key.number()))
+            .collect(Collectors.toSet());
+    boolean arePeersRecorded =
+        IntStream.range(ClusterMetadata.METADATA_GROUP, metadata.getPartitionCount())
+            .mapToObj(groupId -> metadata.getPlacement(groupId).target())
+            .filter(voterIds -> voterIds.contains(nodeId))
+            .flatMap(List::stream)
+            .allMatch(voterId -> voterId == nodeId || recordedIds.contains(voterId));
+    if (!arePeersRecorded) {
+      return false;
+    }
+    Set<HistoryId> historyIds =
+        UploadHistory.listHistories(point.store()).intact().stream()
+            .map(upload -> upload.metadata().history().ids())
+            .filter(ids -> ids.contains(getFirstId()))
+            .flatMap(List::stream)
+            .collect(Collectors.toSet());
+    return !RoleSelector.isRunning(point.store(), historyIds, nowMillis, sleeper);
   }
 
   /**

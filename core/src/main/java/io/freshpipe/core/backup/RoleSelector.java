@@ -1,8 +1,8 @@
 package io.freshpipe.core.backup;
 
+import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.objects.ErasureOwners;
-import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.RestoreRecord;
 import io.freshpipe.core.objects.RestoreRole;
 import io.freshpipe.core.objects.RoleRecord;
@@ -10,14 +10,18 @@ import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
+import io.freshpipe.protocol.message.NodeAddress;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
-/** Selects the default {@link RestoreRole} of a restore, and checks those of earlier restores. */
+/** Selects the default {@link RestoreRole} of a restore, and checks what the roles require. */
 public final class RoleSelector {
   /** A running cluster uploads its positions every 2 s. */
   private static final long OBSERVATION_MILLIS = 6000;
@@ -36,23 +40,32 @@ public final class RoleSelector {
    */
   public static RestoreRole selectDefaultRole(
       RestorePoint point, long nowMillis, LongConsumer sleeper) throws IOException {
-    Set<HistoryId> ids = listReplacedIds(point);
-    long lastMillis = readLastTime(point.store(), ids);
+    Set<HistoryId> ids = new HashSet<>(point.metadata().history().ids());
+    listReplacedUploads(point).forEach(upload -> ids.addAll(upload.metadata().history().ids()));
+    return isRunning(point.store(), ids, nowMillis, sleeper)
+        ? RestoreRole.REHEARSAL
+        : RestoreRole.REPLACEMENT;
+  }
+
+  /** Returns whether a cluster with one of the history ids {@code ids} is uploading positions. */
+  static boolean isRunning(
+      ObjectStore store, Set<HistoryId> ids, long nowMillis, LongConsumer sleeper)
+      throws IOException {
+    long lastMillis = readLastTime(store, ids);
     if (nowMillis - lastMillis <= MAX_UPLOAD_AGE_MILLIS) {
       for (long millis = 0; millis < OBSERVATION_MILLIS; millis += POLL_INTERVAL_MILLIS) {
         sleeper.accept(POLL_INTERVAL_MILLIS);
-        if (readLastTime(point.store(), ids) > lastMillis) {
-          return RestoreRole.REHEARSAL;
+        if (readLastTime(store, ids) > lastMillis) {
+          return true;
         }
       }
     }
-    return RestoreRole.REPLACEMENT;
+    return false;
   }
 
   /**
    * Throws if the restore of {@code point} would import an erasure of a cluster that is a
-   * replacement only by default, and that the source has outlived. The store has the same objects
-   * after a rehearsal during the source's maintenance, and after a lost source's late restart.
+   * replacement only by default.
    */
   static void requireUnambiguousRoles(RestorePoint point) throws IOException {
     ObjectStore store = point.store();
@@ -63,30 +76,58 @@ public final class RoleSelector {
     List<String> erasureKeys =
         StoredErasures.listUnknownKeys(store, point.metadata().catalog().getErasures());
     for (ErasureOwners.Owner owner : ErasureOwners.listOwners(store, erasureKeys, lineageIds)) {
-      HistoryId firstId = owner.firstId();
-      RoleRecord record = firstId == null ? null : RoleRecord.findRecord(store, firstId);
-      if (firstId != null
-          && record != null
-          && !record.isDeclared()
-          && RoleRecord.findRole(store, firstId, lineageIds) == RestoreRole.REPLACEMENT
-          && RestoreAttempt.readSourceEndMillis(point)
-              > Math.max(
-                  owner.getLastErasureTime(),
-                  UploadHistory.readLastTime(store, List.of(firstId, owner.id())))) {
-        String id = ObjectKey.formatId(firstId);
-        throw new IllegalArgumentException(
-            "cluster %s was restored while the backup's cluster was stopped, and has %d erasures, but the backup's cluster ran after it. Run 'freshpipe backup set-role %s replacement' to apply those erasures, or 'freshpipe backup set-role %s rehearsal' to keep the keys, and then restore again"
-                .formatted(id, owner.timesByErasureKey().size(), id, id));
+      if (owner.firstId() != null) {
+        RoleRecord.requireDeclaredReplacements(store, owner.firstId(), lineageIds);
       }
     }
   }
 
-  /** Returns the history ids of the clusters whose place a replacement would take. */
-  private static Set<HistoryId> listReplacedIds(RestorePoint point) throws IOException {
+  /**
+   * Throws if {@code addresses} has one of the source of {@code point}, or of the replacement that
+   * ran last. Their producers write to whichever node answers.
+   */
+  static void requireSeparateAddresses(RestorePoint point, List<NodeAddress> addresses)
+      throws IOException {
+    List<UploadHistory> uploads = listReplacedUploads(point);
+    List<HistoryId> sourceIds = point.metadata().history().ids();
+    List<ClusterMetadata> originals = new ArrayList<>();
+    originals.add(
+        uploads.stream()
+            .map(UploadHistory::metadata)
+            .filter(metadata -> RestoreRecord.sharesId(sourceIds, metadata.history().ids()))
+            .max(Comparator.comparingLong(ClusterMetadata::version))
+            .orElse(point.metadata()));
+    uploads.stream()
+        .max(Comparator.comparingLong(UploadHistory::getLastTime))
+        .ifPresent(upload -> originals.add(upload.metadata()));
+    for (ClusterMetadata original : originals) {
+      Set<String> usedAddresses = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+      original.getAddresses().forEach(node -> usedAddresses.addAll(listClientAddresses(node)));
+      for (NodeAddress node : addresses) {
+        for (String address : listClientAddresses(node)) {
+          if (usedAddresses.contains(address)) {
+            throw new IllegalArgumentException(
+                "node %d of this rehearsal has the address %s of the cluster %s, whose producers would write to it. Give the rehearsal other addresses. To replace that cluster, stop all of its nodes, and pass --role replacement"
+                    .formatted(
+                        node.id(),
+                        address,
+                        UploadHistory.formatId(original.history().getCurrentId())));
+          }
+        }
+      }
+    }
+  }
+
+  private static List<String> listClientAddresses(NodeAddress node) {
+    return List.of(node.httpUrl(), node.clientAddress(), node.kafkaAddress());
+  }
+
+  /** Returns the uploads of the clusters whose place a replacement would take. */
+  private static List<UploadHistory> listReplacedUploads(RestorePoint point) throws IOException {
     ObjectStore store = point.store();
     ClusterHistory source = point.metadata().history();
     Set<HistoryId> lineageIds = RestoreRecord.readLineageIds(store, source);
-    Set<HistoryId> ids = new HashSet<>(source.ids());
+    List<UploadHistory> uploads = new ArrayList<>();
     for (UploadHistory upload : UploadHistory.listHistories(store).intact()) {
       List<HistoryId> uploadIds = upload.metadata().history().ids();
       HistoryId firstId = uploadIds.getFirst();
@@ -95,10 +136,10 @@ public final class RoleSelector {
           || (!isAncestor
               && !firstId.equals(HistoryId.INITIAL)
               && RoleRecord.findRole(store, firstId, lineageIds) != RestoreRole.REHEARSAL)) {
-        ids.addAll(uploadIds);
+        uploads.add(upload);
       }
     }
-    return ids;
+    return uploads;
   }
 
   private static long readLastTime(ObjectStore store, Set<HistoryId> ids) throws IOException {

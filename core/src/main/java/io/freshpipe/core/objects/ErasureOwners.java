@@ -8,7 +8,6 @@ import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -41,11 +40,7 @@ public final class ErasureOwners {
    * @param firstId its first history id, or null if an earlier build has stored the erasures
    */
   public record Owner(
-      HistoryId id, @Nullable HistoryId firstId, Map<String, Long> timesByErasureKey) {
-    public long getLastErasureTime() {
-      return Collections.max(timesByErasureKey.values());
-    }
-  }
+      HistoryId id, @Nullable HistoryId firstId, Map<String, Long> timesByErasureKey) {}
 
   private ErasureOwners() {}
 
@@ -99,6 +94,10 @@ public final class ErasureOwners {
         if (!isOfReplacement || erasure.getValue() >= startMillis) {
           foreignKeys.add(erasure.getKey());
         }
+      }
+      // The restore command has not checked the erasures that followed it.
+      if (owner.firstId() != null && !foreignKeys.containsAll(owner.timesByErasureKey().keySet())) {
+        RoleRecord.requireDeclaredReplacements(store, owner.firstId(), lineageIds);
       }
     }
     List<String> ownKeys = erasureKeys.stream().filter(key -> !foreignKeys.contains(key)).toList();

@@ -7,8 +7,10 @@ import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -77,26 +79,59 @@ public record RoleRecord(RestoreRole role, boolean isDeclared) {
    */
   public static @Nullable RestoreRole findRole(
       ObjectStore store, HistoryId firstId, Set<HistoryId> lineageIds) throws IOException {
-    Set<HistoryId> visitedIds = new HashSet<>();
-    for (HistoryId id = firstId; visitedIds.add(id); ) {
+    SequencedMap<HistoryId, RoleRecord> chain = readChain(store, firstId, lineageIds);
+    return chain.isEmpty() ? null : chain.lastEntry().getValue().role;
+  }
+
+  /**
+   * Throws if {@link #findRole} is {@code REPLACEMENT} only by default. An undeclared rehearsal of
+   * a stopped cluster has the same objects, so the erasures of {@code firstId} may not apply.
+   */
+  public static void requireDeclaredReplacements(
+      ObjectStore store, HistoryId firstId, Set<HistoryId> lineageIds) throws IOException {
+    SequencedMap<HistoryId, RoleRecord> chain = readChain(store, firstId, lineageIds);
+    if (chain.values().stream().allMatch(record -> record.role == RestoreRole.REPLACEMENT)) {
+      for (Map.Entry<HistoryId, RoleRecord> entry : chain.reversed().entrySet()) {
+        if (!entry.getValue().isDeclared) {
+          String id = ObjectKey.formatId(entry.getKey());
+          throw new IOException(
+              "cluster %s was restored without --role while its source was stopped, and %s has erased keys. Run 'freshpipe backup set-role %s replacement --config node.yaml' to apply those erasures, or the same with 'rehearsal' to keep the keys"
+                  .formatted(
+                      id,
+                      entry.getKey().equals(firstId) ? "it" : "a cluster restored from it",
+                      id));
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns the records by first id, from {@code firstId} back to a rehearsal or to a restore of a
+   * cluster of {@code lineageIds}. The result is empty if neither is reached.
+   */
+  private static SequencedMap<HistoryId, RoleRecord> readChain(
+      ObjectStore store, HistoryId firstId, Set<HistoryId> lineageIds) throws IOException {
+    SequencedMap<HistoryId, RoleRecord> chain = new LinkedHashMap<>();
+    for (HistoryId id = firstId; !chain.containsKey(id); ) {
       RoleRecord record = findRecord(store, id);
       if (record == null) {
-        return null;
+        break;
       }
+      chain.put(id, record);
       if (record.role == RestoreRole.REHEARSAL) {
-        return record.role;
+        return chain;
       }
       List<RestoreRecord> restores = RestoreRecord.readRecords(store, id::equals);
       if (restores.isEmpty()) {
-        return null;
+        break;
       }
       List<HistoryId> sourceIds = restores.getFirst().sourceIds();
       if (RestoreRecord.sharesId(sourceIds, lineageIds)) {
-        return record.role;
+        return chain;
       }
       id = sourceIds.getFirst();
     }
-    return null;
+    return new LinkedHashMap<>();
   }
 
   /** {@code number} is a node's id, or {@link #OVERRIDE_NUMBER}. */

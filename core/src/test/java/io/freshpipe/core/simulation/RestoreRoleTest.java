@@ -26,14 +26,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The recorded role of a restored cluster decides which later restores apply its changes. */
 class RestoreRoleTest {
@@ -66,6 +65,7 @@ class RestoreRoleTest {
   @Test
   void restoreAppliesTheErasureOfAReplacementAfterTheOriginalHasRunAgain() throws IOException {
     StoreFixture replacement = restoreCluster(backupId);
+    setRole(replacement, RestoreRole.REPLACEMENT);
     long erasureMillis = eraseFirstCard(replacement);
     uploadPositions(original, erasureMillis + 1);
     uploadPositions(replacement, erasureMillis + 2);
@@ -73,12 +73,12 @@ class RestoreRoleTest {
   }
 
   @ParameterizedTest
-  @EnumSource
-  void restoreNeedsTheRoleOfADefaultReplacementThatTheOriginalHasOutlived(RestoreRole role)
-      throws IOException {
+  @CsvSource({"REHEARSAL, -1", "REHEARSAL, 1", "REPLACEMENT, -1", "REPLACEMENT, 1"})
+  void restoreNeedsTheRoleOfADefaultReplacementThatHasErasedAKey(
+      RestoreRole role, int originalEndOffsetMillis) throws IOException {
     StoreFixture copy = restoreCluster(backupId);
-    uploadPositions(original, eraseFirstCard(copy) + 1);
-    String id = ObjectKey.formatId(getHistory(copy).ids().getFirst());
+    uploadPositions(original, eraseFirstCard(copy) + originalEndOffsetMillis);
+    String id = formatFirstId(copy);
     assertThatThrownBy(() -> repository.readRestorePoint(backupId))
         .hasMessageContaining("backup set-role " + id);
 
@@ -92,8 +92,13 @@ class RestoreRoleTest {
   void erasureOfASecondReplacementFollowsTheRoleOfTheFirstRestore(RestoreRole role)
       throws IOException {
     StoreFixture first = restoreCluster(backupId);
+    StoreFixture second = restoreCluster(store.tryBackup(first.test.cluster, List.of(), 8));
+    setRole(second, RestoreRole.REPLACEMENT);
+    eraseFirstCard(second);
+    assertThatThrownBy(() -> repository.readRestorePoint(backupId))
+        .hasMessageContaining("backup set-role " + formatFirstId(first));
+
     repository.setRole("latest-" + ObjectKey.formatId(first.test.getHistoryId()), role);
-    eraseFirstCard(restoreCluster(store.tryBackup(first.test.cluster, List.of(), 8)));
     assertThat(readFirstTotal(restoreCluster(backupId)))
         .isEqualTo(role == RestoreRole.REHEARSAL ? 5 : 0);
   }
@@ -120,9 +125,8 @@ class RestoreRoleTest {
     RoleRecord defaultRole = new RoleRecord(selectDefaultRole(point, replacement), false);
     attempt.recordRole(3, attempt.resolveRole(defaultRole));
     attempt.recordNode(3);
-    eraseFirstCard(replacement);
 
-    assertThat(readFirstTotal(restoreCluster(backupId))).isZero();
+    assertThat(RoleRecord.findRecord(store, firstId).role()).isEqualTo(RestoreRole.REPLACEMENT);
   }
 
   @Test
@@ -158,15 +162,61 @@ class RestoreRoleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The commands and objects equal those of a replacement, whose erasures must apply",
-      withExceptions = InvariantViolation.class)
-  void restoreSkipsTheErasureOfAnUndeclaredRehearsalOfAStoppedCluster() throws IOException {
-    eraseFirstCard(restoreCluster(backupId));
+  void importNeedsTheRoleOfAClusterThatErasesAKeyAfterTheRestoreCommand() throws IOException {
+    StoreFixture copy = restoreCluster(backupId);
+    RestoreAttempt attempt = selectAttempt(repository.readRestorePoint(backupId), 1);
+    attempt.recordNode(1);
+    ClusterHistory history = attempt.metadata().history();
+    eraseFirstCard(copy);
+    List<String> erasureKeys = StoredErasures.listAllKeys(store).subList(0, 1);
 
-    if (readFirstTotal(restoreCluster(backupId)) == 0) {
-      throw new InvariantViolation(
-          "a rehearsal changes no data of the original", "the key is erased");
+    assertThatThrownBy(() -> ErasureOwners.selectOwnKeys(store, history, erasureKeys))
+        .hasMessageContaining("backup set-role " + formatFirstId(copy));
+
+    setRole(copy, RestoreRole.REPLACEMENT);
+    assertThat(ErasureOwners.selectOwnKeys(store, history, erasureKeys)).isEqualTo(erasureKeys);
+  }
+
+  @Test
+  void defaultReplacementsOwnBackupNeedsNoRole() throws IOException {
+    StoreFixture replacement = restoreCluster(backupId);
+    String laterId = store.tryBackup(replacement.test.cluster, List.of(), 8);
+    eraseFirstCard(replacement);
+
+    assertThat(readFirstTotal(restoreCluster(laterId))).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rehearsalAtAnAddressOfTheOriginalIsRefused(boolean isDeclared) throws IOException {
+    RestorePoint point = repository.readRestorePoint(backupId);
+    RoleRecord rehearsal = new RoleRecord(RestoreRole.REHEARSAL, isDeclared);
+    RoleRecord replacement = new RoleRecord(RestoreRole.REPLACEMENT, isDeclared);
+    RestoreAttempt overlapping = selectAttempt(point, 4, List.of(3, 4, 5));
+
+    assertThatThrownBy(() -> overlapping.resolveRole(rehearsal))
+        .hasMessageContainingAll("node 3", "http://machine-3:1");
+    assertThat(overlapping.resolveRole(replacement)).isEqualTo(replacement);
+    assertThat(selectAttempt(point, 4, List.of(4, 5, 6)).resolveRole(rehearsal))
+        .isEqualTo(rehearsal);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void rehearsalMayReuseOnlyTheAddressesOfAnotherRehearsal(RestoreRole role) throws IOException {
+    StoreFixture copy = new StoreFixture(2, 4, storage, repository.readRestorePoint(backupId));
+    clusters.add(copy);
+    copy.runSeconds(5);
+    setRole(copy, role);
+    uploadPositions(copy, original.test.timeline.getWallMillis() + 1);
+    RestoreAttempt attempt =
+        selectAttempt(repository.readRestorePoint(backupId), 4, List.of(4, 5, 6));
+    RoleRecord rehearsal = new RoleRecord(RestoreRole.REHEARSAL, true);
+
+    if (role == RestoreRole.REHEARSAL) {
+      assertThat(attempt.resolveRole(rehearsal)).isEqualTo(rehearsal);
+    } else {
+      assertThatThrownBy(() -> attempt.resolveRole(rehearsal)).hasMessageContaining("machine-4");
     }
   }
 
@@ -220,11 +270,16 @@ class RestoreRoleTest {
   }
 
   private RestoreAttempt selectAttempt(RestorePoint point, int nodeId) throws IOException {
+    return selectAttempt(point, nodeId, List.of(1, 2, 3));
+  }
+
+  private RestoreAttempt selectAttempt(RestorePoint point, int nodeId, List<Integer> foundingIds)
+      throws IOException {
     SimulatedCluster cluster = clusters.getLast().test.cluster;
     ClusterMetadata founding =
         ClusterMetadata.createInitial(
             cluster.getNewestMetadata().clusterId(),
-            IntStream.rangeClosed(1, 3).mapToObj(cluster::createNodeInfo).toList(),
+            foundingIds.stream().map(cluster::createNodeInfo).toList(),
             2);
     return RestoreAttempt.selectAttempt(point, founding, nodeId, RestoreRole.REHEARSAL);
   }
@@ -258,6 +313,14 @@ class RestoreRoleTest {
     ErasureOwners.writeOwner(store, erasure, getHistory(cluster));
     StoredErasures.writeErasure(store, erasure);
     return erasure.timeMillis();
+  }
+
+  private void setRole(StoreFixture cluster, RestoreRole role) throws IOException {
+    repository.setRole(formatFirstId(cluster), role);
+  }
+
+  private static String formatFirstId(StoreFixture cluster) {
+    return ObjectKey.formatId(getHistory(cluster).ids().getFirst());
   }
 
   private static long readFirstTotal(StoreFixture cluster) {

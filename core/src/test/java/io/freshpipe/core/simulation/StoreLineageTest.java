@@ -1,6 +1,7 @@
 package io.freshpipe.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.core.backup.BackupRepository;
@@ -289,17 +290,57 @@ class StoreLineageTest {
         .isEqualTo(Duration.ofDays(expectedDays).toMillis());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeThatMissedARestoreJoinsEmptyUnlessThatClusterRuns(boolean isRunning) throws IOException {
+    StoreFixture first = restoreCluster();
+    ClusterHistory history = getHistory(first);
+    store.deleteObject(
+        new ClusterKey(ClusterKey.Kind.RESTORES, history.ids().getFirst(), 3).format());
+    long nowMillis = first.test.timeline.getWallMillis();
+    UploadHistory.writePositions(store, history, List.of(), nowMillis);
+
+    boolean mustJoinEmpty =
+        selectAttempt(3)
+            .mustJoinEmpty(
+                3,
+                nowMillis,
+                millis -> {
+                  if (isRunning) {
+                    assertThatCode(
+                            () ->
+                                UploadHistory.writePositions(
+                                    store, history, List.of(), nowMillis + millis))
+                        .doesNotThrowAnyException();
+                  }
+                });
+
+    assertThat(mustJoinEmpty).isEqualTo(!isRunning);
+    assertThat(selectAttempt(1).mustJoinEmpty(1, nowMillis, _ -> {})).isFalse();
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "Node 3's command equals a late one of the first restore",
-      withExceptions = InvariantViolation.class)
-  void nodesOfASecondRestoreAgreeIfOneThatMissedTheFirstBegins() throws IOException {
+  void lateNodeIsFormattedIfAPeerIsMissingToo() throws IOException {
     RestoreAttempt first = selectAttempt(1);
     first.recordNode(1);
-    first.recordNode(2);
+    RestoreRecord.markStarted(store, first.metadata().history());
+
+    assertThat(selectAttempt(3).mustJoinEmpty(3, 0, _ -> {})).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Node 3's command equals a late one of the first restore, which then needs its disk",
+      withExceptions = InvariantViolation.class)
+  void nodesOfASecondRestoreAgreeIfOneOfTwoThatMissedTheFirstBegins() throws IOException {
+    RestoreAttempt first = selectAttempt(1);
+    first.recordNode(1);
     RestoreRecord.markStarted(store, first.metadata().history());
 
     RestoreAttempt early = selectAttempt(3);
+    if (early.mustJoinEmpty(3, 0, _ -> {})) {
+      return;
+    }
     early.recordNode(3);
     RestoreAttempt second = selectAttempt(1);
     second.recordNode(1);
