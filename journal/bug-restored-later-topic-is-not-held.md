@@ -7,11 +7,11 @@
 **Fix.** The restore records facts in the catalog, by stream name (`LaterChanges`): the later fields, keys, `on_unknown_field` and retention, and whether the topic changed. Two rules follow from them.
 
 1. No topic of the stream is read while the stream lacks one of those settings (`RestoredTopicHold`).
-2. After a topic change, the stream has the source `restore:topics`, which never reports, until `accept-loss` (`LaterTopics`).
+2. After a topic change, the stream has the source `restore.topics`, which never reports, until `accept-loss` (`LaterTopics`).
 
 The markers, the parsing of a loss's text and the refusal of `topic: none` are gone. As part of the catalog, the facts are also in the restored cluster's own backups, which had omitted the markers.
 
-**Cost.** A new catalog component and admin command. They are written at any feature level, since a backup of 0.3.0 needs them too. If such a restored cluster is rolled back to 0.3.0 before that `apply` or `accept-loss`, it reads without the hold, and [keeps `restore:topics`](bug-rollback-keeps-restore-source.md).
+**Cost.** A new catalog component and admin command. They are written at any feature level, since a backup of 0.3.0 needs them too. If such a restored cluster is rolled back to 0.3.0 before that `apply` or `accept-loss`, it reads without the hold, and [keeps that source](bug-rollback-keeps-restore-source.md).
 A hold that an earlier build of 0.4.0 stored as a loss keeps the views stale, but no longer stops the reader.
 
 **Tests.** `RestoredTopicTest#topicWaitsForALaterSetting`, `#newStreamGetsItsChangesByNameAlsoAfterASecondRestore`; `ReaderStartupTest`.

@@ -4,6 +4,11 @@
 
 **Cause.** 0.3.0 drops the catalog's `laterChanges` and keeps the source. The route tested only `laterChanges`. Also, any `apply` removed a source without an entry, with no acceptance.
 
-**Fix.** The route also tests the stream's sources, and only `accept-loss` of that stream removes the source. 0.3.0 itself cannot remove it, so the views are stale until the next upgrade.
+**Fix.** The route also tests the stream's sources, and only `accept-loss` of that stream removes the source.
 
-**Tests.** `TopicRoutesTest#acceptsTheRestoreLossAfterARollbackDroppedLaterChanges`; `RestoredTopicTest#sourceWithoutLaterChangesStaysUntilItsLossIsAccepted`.
+On 0.3.0 itself the views then still stayed stale until the next upgrade. Its only way to remove a source is `retired_sources`, which refuses a name with a colon.
+The source is now named `restore.topics`, so an operator accepts the loss there with `retired_sources: [restore.topics]`. The former name is still recognized in stored catalogs.
+
+**Cost.** A declared source can no longer use that name: `pipeline show` omits it, and `accept-loss` removes it.
+
+**Tests.** `TopicRoutesTest#acceptsTheRestoreLossAfterARollbackDroppedLaterChanges`; `RestoredTopicTest#sourceWithoutLaterChangesStaysUntilItsLossIsAccepted`, `#sourceCanBeRetiredByAReleaseWithoutLaterChanges` and `#acceptanceRemovesTheSourceUnderItsFormerName`.

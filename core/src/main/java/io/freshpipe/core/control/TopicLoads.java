@@ -8,7 +8,8 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * Records in the catalog when initial loads ran, whose events a training set treats as imported.
+ * Records in the catalog when initial loads ran, whose events a training set treats as imported,
+ * and the end times by which a restore finds changes that the newest catalog no longer shows.
  */
 final class TopicLoads {
   private TopicLoads() {}
@@ -21,7 +22,8 @@ final class TopicLoads {
         applied,
         stream -> {
           StreamSchema earlier = previous.findStream(stream.id());
-          StreamTopic topic = stream.getTopic();
+          StreamTopic topic =
+              earlier == null ? stream.getTopic() : recordEndTimes(earlier, stream, timeMillis);
           if (earlier != null
               && topic.hasReader()
               && earlier.getTopic().generation() == topic.generation()) {
@@ -32,6 +34,21 @@ final class TopicLoads {
               ? ended.openLoad(timeMillis)
               : ended;
         });
+  }
+
+  private static StreamTopic recordEndTimes(
+      StreamSchema earlier, StreamSchema stream, long timeMillis) {
+    StreamTopic topic = stream.getTopic();
+    if (!earlier.getTopic().hasReader()) {
+      return topic;
+    }
+    boolean hasEnded = !topic.hasReader() || topic.generation() != earlier.getTopic().generation();
+    boolean stopsIgnoring =
+        !earlier.rejectsUnknownFields() && (hasEnded || stream.rejectsUnknownFields());
+    // A restore compares the times of two catalogs, so they must rise also after a clock step.
+    return topic.withEndTimes(
+        hasEnded ? Math.max(timeMillis, topic.lastEndTime() + 1) : topic.lastEndTime(),
+        stopsIgnoring ? Math.max(timeMillis, topic.ignoreEndTime() + 1) : topic.ignoreEndTime());
   }
 
   static CommandEffect endLoad(AdminCommand.EndTopicLoad command, Catalog catalog) {

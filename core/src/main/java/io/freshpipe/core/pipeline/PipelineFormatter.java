@@ -63,7 +63,7 @@ public final class PipelineFormatter {
     StreamTopic topic = stream.getTopic();
     List<String> sources = new ArrayList<>(stream.sources());
     sources.remove(topic.getSourceName());
-    sources.remove(LaterChanges.SOURCE_NAME);
+    sources.removeIf(LaterChanges::isSourceName);
     Map<String, Object> keys = new LinkedHashMap<>();
     keys.put("retention", PipelineCompiler.formatDuration(stream.retentionMillis()));
     keys.put("fields", describeFields(stream.fields()));

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maintains a catalog's {@link LaterChanges}. They are kept by stream name, since a repeated {@code
@@ -15,6 +16,9 @@ import java.util.Map;
  * loss, and any other one until its {@link RestoredTopicHold} ends.
  */
 public final class LaterTopics {
+  /** For this long after an {@code apply}'s time, readers may follow the former catalog. */
+  private static final long APPLY_DELAY_MILLIS = 2000;
+
   private LaterTopics() {}
 
   /** Adds the changes of {@code laterCatalogs} to {@code restored}, a backup's at that time. */
@@ -32,7 +36,8 @@ public final class LaterTopics {
         if (hasTopicChange || (stream != null && stream.getTopic().hasReader())) {
           changesByName.merge(
               later.name(),
-              RestoredTopicHold.describeStream(later, timeMillis, hasTopicChange),
+              RestoredTopicHold.describeStream(
+ later, timeMillis, hasTopicChange, hasRevertedIgnore(stream, later)),
               LaterChanges::merge);
         }
       }
@@ -41,24 +46,44 @@ public final class LaterTopics {
   }
 
   /**
-   * Adds a topic change for each of {@code states}, which precede {@code timeMillis}, whose topic
-   * {@code restored} no longer reads. The logs may lack that topic's last records.
+   * Adds the changes that {@code restored}, the newest catalog, got after {@code timeMillis}. The
+   * logs may lack the records that were read before such a change.
+   *
+   * @param states those before {@code timeMillis}. Below feature level 4, only they show that a
+   *     topic has ended.
    */
   public static Catalog recordEndedTopics(
       Catalog restored, List<TopicState> states, long timeMillis) {
     Map<String, LaterChanges> changesByName = new HashMap<>(restored.getLaterChanges());
-    for (TopicState state : states) {
-      StreamSchema stream = restored.findStream(state.key().streamId());
-      if (stream != null
-          && state.key().generation() <= stream.getTopic().generation()
-          && !(stream.getTopic().hasReader() && TopicKey.of(stream).equals(state.key()))) {
+    long minChangeTime = Math.max(0, timeMillis - APPLY_DELAY_MILLIS);
+    for (StreamSchema stream : restored.streams()) {
+      StreamTopic topic = stream.getTopic();
+      boolean hasTopicChange =
+          topic.lastEndTime() > minChangeTime
+              || states.stream().anyMatch(state -> hasEnded(state.key(), stream));
+      boolean hasIgnoredFields = topic.ignoreEndTime() > minChangeTime;
+      if (hasTopicChange || hasIgnoredFields) {
         changesByName.merge(
             stream.name(),
-            RestoredTopicHold.describeStream(stream, timeMillis, true),
+            RestoredTopicHold.describeStream(stream, timeMillis, hasTopicChange, hasIgnoredFields),
             LaterChanges::merge);
       }
     }
     return replaceChanges(restored, changesByName);
+  }
+
+  private static boolean hasEnded(TopicKey key, StreamSchema stream) {
+    return key.streamId() == stream.id()
+        && key.generation() <= stream.getTopic().generation()
+        && !(stream.getTopic().hasReader() && TopicKey.of(stream).equals(key));
+  }
+
+  /** A {@code stream} that ignores unknown fields needs no hold, since it stays so until an apply. */
+  private static boolean hasRevertedIgnore(@Nullable StreamSchema stream, StreamSchema later) {
+    long ignoreEndTime = later.getTopic().ignoreEndTime();
+    return stream == null
+        ? ignoreEndTime > 0
+        : stream.rejectsUnknownFields() && ignoreEndTime > stream.getTopic().ignoreEndTime();
   }
 
   /** A replacement that was restored from an older backup can have an earlier generation. */
@@ -101,7 +126,7 @@ public final class LaterTopics {
 
   private static StreamSchema removeSource(StreamSchema stream) {
     List<String> sources = new ArrayList<>(stream.sources());
-    return sources.remove(LaterChanges.SOURCE_NAME) ? stream.withSources(sources) : stream;
+    return sources.removeIf(LaterChanges::isSourceName) ? stream.withSources(sources) : stream;
   }
 
   /** A source without an entry stays, since release 0.3.0 drops only the entry. */
@@ -112,7 +137,7 @@ public final class LaterTopics {
       LaterChanges changes = changesByName.get(stream.name());
       if (changes != null
           && changes.hasTopicChange()
-          && !sources.contains(LaterChanges.SOURCE_NAME)) {
+          && sources.stream().noneMatch(LaterChanges::isSourceName)) {
         sources.add(LaterChanges.SOURCE_NAME);
       }
       streams.add(sources.equals(stream.sources()) ? stream : stream.withSources(sources));

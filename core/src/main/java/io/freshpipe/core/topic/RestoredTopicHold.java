@@ -16,11 +16,16 @@ import org.jspecify.annotations.Nullable;
 public final class RestoredTopicHold {
   private RestoredTopicHold() {}
 
-  /** Returns what {@code later} accepted from {@code timeMillis}, the backup's time, on. */
-  static LaterChanges describeStream(StreamSchema later, long timeMillis, boolean hasTopicChange) {
+  /**
+   * Returns what {@code later} accepted from {@code timeMillis}, the backup's time, on.
+   *
+   * @param hasIgnoredFields whether it ignored unknown fields for a part of that time
+   */
+  static LaterChanges describeStream(
+      StreamSchema later, long timeMillis, boolean hasTopicChange, boolean hasIgnoredFields) {
     return new LaterChanges(
         listNames(later),
-        !later.rejectsUnknownFields(),
+        hasIgnoredFields || !later.rejectsUnknownFields(),
         later.retentionMillis(),
         computeStartTime(later, timeMillis),
         hasTopicChange);
@@ -41,7 +46,7 @@ public final class RestoredTopicHold {
               .formatted(missingNames);
     } else if (changes.ignoresUnknownFields() && stream.rejectsUnknownFields()) {
       reason =
-          "the stream got 'on_unknown_field: ignore' after the restored backup, and records with such a field would be invalid; apply the pipeline with that setting";
+          "the stream got 'on_unknown_field: ignore' after the restored backup, and records with such a field would be invalid; apply the pipeline with that setting and keep it until the topic's source is on time";
     } else if (stream.retentionMillis() < changes.retentionMillis()) {
       reason =
           "the stream got a longer retention after the restored backup, and earlier events would be skipped; apply the pipeline with that retention";

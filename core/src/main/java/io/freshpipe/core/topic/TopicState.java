@@ -98,11 +98,15 @@ public record TopicState(
   TopicState mergePositions(Map<Integer, TopicPosition> newPositions) {
     Map<Integer, TopicPosition> merged = new HashMap<>(positions);
     newPositions.forEach(
-        (partition, position) ->
-            merged.put(
-                partition,
-                Collections.max(List.of(getPosition(partition), position))
-                    .raiseMinSendTime(position.minSendTime())));
+        (partition, position) -> {
+          TopicPosition stored = getPosition(partition);
+          // A reset position has no leader epoch, without which a truncation would go unnoticed.
+          TopicPosition newest =
+              stored.compareTo(position) == 0
+                  ? stored.withDefaultEpoch(position.leaderEpoch())
+                  : Collections.max(List.of(stored, position));
+          merged.put(partition, newest.raiseMinSendTime(position.minSendTime()));
+        });
     return new TopicState(key, topicId, loadRanges, merged, loss, acceptedSchemaIds, loadEndTime);
   }
 

@@ -9,6 +9,7 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.RestoreRole;
+import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.topic.LaterTopics;
 import io.freshpipe.core.topic.RestoredTopicHold;
@@ -16,9 +17,11 @@ import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.LaterChanges;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ClusterHistory;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -26,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores of a backup after which the source changed a topic, or a stream that reads one. */
 class RestoredTopicTest {
@@ -74,6 +76,8 @@ class RestoredTopicTest {
         List.of(TopicState.createUnread(new TopicKey(1, 1))),
         original.test.timeline.getWallMillis() - 3000);
     applyStream(original, "payments", formatTopic(laterTopic));
+    // The positions must show the change, since its time is no longer in the lost seconds.
+    original.runSeconds(3);
 
     assertThat(readCatalog("latest").findStream("payments").sources())
         .filteredOn(LaterChanges.SOURCE_NAME::equals)
@@ -181,20 +185,111 @@ class RestoredTopicTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A restore reads only the newest catalog, which lacks a reverted on_unknown_field",
-      withExceptions = AssertionError.class)
   void topicWaitsForARevertedSetting() throws IOException {
     applyStream(original, "payments", "on_unknown_field: reject, " + formatTopic("a"));
     String id = createBackup(original);
     applyStream(original, "payments", "on_unknown_field: ignore");
     applyStream(original, "payments", "on_unknown_field: reject");
+    applyStream(original, "payments", formatTopic("a") + ", on_invalid: reject_batch");
+    StoreFixture copy = restoreCluster(id);
 
-    assertThat(findWaitReason(restoreCluster(id), "payments")).contains("on_unknown_field: ignore");
+    assertThat(findWaitReason(copy, "payments")).contains("on_unknown_field: ignore");
+    applyStream(copy, "payments", "on_unknown_field: ignore");
+    assertThat(getCatalog(copy).getLaterChanges()).isEmpty();
+  }
+
+  @Test
+  void settingThatWasRevertedBeforeTheBackupIsNoChange() throws IOException {
+    applyStream(original, "payments", formatTopic("a"));
+    applyStream(original, "payments", "on_unknown_field: reject");
+    String id = createBackup(original);
+    applyStream(original, "refunds", NEW_STREAM);
+
+    assertThat(readCatalog(id).getLaterChanges()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"none, false", "a, true"})
+  void latestWaitsForASettingThatEndedInItsLostSeconds(String topic, boolean isHeld)
+      throws IOException {
+    applyStream(original, "payments", formatTopic(topic));
+    applyStreamInLostSeconds("on_unknown_field: reject");
+
+    assertThat(findWaitReason(restoreCluster("latest"), "payments") != null).isEqualTo(isHeld);
+  }
+
+  @Test
+  void latestReportsATopicThatStartedAndEndedInItsLostSeconds() throws IOException {
+    applyStreamInLostSeconds(formatTopic("a"), formatTopic("none"));
+
+    assertThat(readCatalog("latest").findStream("payments").sources())
+        .contains(LaterChanges.SOURCE_NAME);
+  }
+
+  @Test
+  void latestIgnoresATopicThatEndedBeforeItsLostSeconds() throws IOException {
+    applyStream(original, "payments", formatTopic("a"));
+    applyStream(original, "payments", formatTopic("none"));
+    original.runSeconds(3);
+
+    assertThat(readCatalog("latest").getLaterChanges()).isEmpty();
+  }
+
+  @Test
+  void sourceCanBeRetiredByAReleaseWithoutLaterChanges() throws IOException {
+    String id = createBackup(original);
+    applyStream(original, "payments", formatTopic("a"));
+    Catalog catalog = readCatalog(id).withLaterChanges(Map.of());
+    String pipeline =
+        "streams: {payments: {retired_sources: ['%s']}}".formatted(LaterChanges.SOURCE_NAME);
+
+    assertThat(catalog.findStream("payments").sources()).isNotEmpty();
+    assertThat(PipelineCompiler.apply(catalog, pipeline, 0).catalog().findStream("payments"))
+        .satisfies(stream -> assertThat(stream.sources()).isEmpty());
+  }
+
+  @Test
+  void retiredSourceStaysUntilItsLossIsAccepted() throws IOException {
+    String id = createBackup(original);
+    applyStream(original, "payments", formatTopic("a"));
+    StoreFixture copy = restoreCluster(id);
+
+    applyStream(copy, "payments", "retired_sources: ['%s']".formatted(LaterChanges.SOURCE_NAME));
+
+    assertThat(readStatus(copy)).isNotEqualTo(ReadStatus.FRESH);
+  }
+
+  @Test
+  void acceptanceRemovesTheSourceUnderItsFormerName() {
+    Catalog catalog = getCatalog(original);
+    StreamSchema stream = catalog.findStream("payments").withSources(List.of("restore:topics"));
+
+    assertThat(LaterTopics.acceptLoss(catalog.withStreams(List.of(stream)), "payments").streams())
+        .allMatch(accepted -> accepted.sources().isEmpty());
+  }
+
+  /** Leaves the store with the new metadata, and with the tails from before the changes. */
+  private void applyStreamInLostSeconds(String... settings) throws IOException {
+    original.runSeconds(3);
+    Map<String, byte[]> tails = new HashMap<>();
+    for (String name : listObjectNames("tails")) {
+      tails.put(name, store.readObject(name));
+    }
+    for (String setting : settings) {
+      applyStream(original, "payments", setting);
+    }
+    listObjectNames("tails").forEach(original.store.objects::deleteObject);
+    for (Map.Entry<String, byte[]> tail : tails.entrySet()) {
+      store.writeObject(tail.getKey(), tail.getValue());
+    }
   }
 
   private List<String> listMetadataObjects() {
-    return original.store.objects.listObjects("metadata").stream()
+    return listObjectNames("metadata");
+  }
+
+  private List<String> listObjectNames(String prefix) {
+    return original.store.objects.listObjects(prefix).stream()
         .map(object -> object.name())
         .toList();
   }

@@ -80,6 +80,18 @@ class TopicStoreSimulationTest {
     assertThat(runCommand(1, new TopicCommand.Load(new TopicKey(1, 2)))).isNull();
   }
 
+  @Test
+  void storesTheLeaderEpochOfAResetPositionThatHasNotAdvanced() {
+    runCommand(1, createAdvance("first", 9));
+    runCommand(1, createReset(9, 5));
+    TopicPosition position = new TopicPosition(5, /* leaderEpoch= */ 3, /* resetCount= */ 1, 0);
+
+    runCommand(1, createAdvance("first", 5));
+    runCommand(1, new TopicCommand.Advance(KEY, "first", Map.of(0, position), null));
+
+    assertThat(runCommand(1, new TopicCommand.Load(KEY)).getPosition(0)).isEqualTo(position);
+  }
+
   private static TopicCommand createStart(String topicId, String replacedTopicId) {
     return new TopicCommand.Start(
         new TopicState(KEY, topicId, Map.of(), Map.of(), null), replacedTopicId);

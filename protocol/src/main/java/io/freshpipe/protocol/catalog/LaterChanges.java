@@ -21,9 +21,15 @@ public record LaterChanges(
     boolean hasTopicChange) {
   /**
    * The entry in {@link StreamSchema#sources} for {@code hasTopicChange}. Nothing reports for it,
-   * so the views are stale with any topic or none. No declared name has a colon.
+   * so the views are stale with any topic or none. The name is valid in {@code retired_sources}, which is
+   * the only way in which release 0.3.0 can remove it.
    */
-  public static final String SOURCE_NAME = "restore:topics";
+  public static final String SOURCE_NAME = "restore.topics";
+
+  /** Also accepts the name that earlier builds of 0.4.0 have stored. */
+  public static boolean isSourceName(String name) {
+    return name.equals(SOURCE_NAME) || name.equals("restore:topics");
+  }
 
   public LaterChanges merge(LaterChanges other) {
     return new LaterChanges(

@@ -11,13 +11,23 @@ import java.util.List;
  * @param format that of the topic's records, and of those sent to a node's Kafka port
  * @param generation counts the topics that the stream has read. Each has its own positions.
  * @param loads the initial loads of all generations, from feature level 4 on
+ * @param lastEndTime when a topic was last replaced or removed, from feature level 4 on; or 0
+ * @param ignoreEndTime when the stream last stopped ignoring the unknown fields of a topic's
+ *     records, from feature level 4 on; or 0
  */
 public record StreamTopic(
-    String cluster, String name, Format format, Start start, int generation, List<Load> loads) {
+    String cluster,
+    String name,
+    Format format,
+    Start start,
+    int generation,
+    List<Load> loads,
+    long lastEndTime,
+    long ignoreEndTime) {
   public static final StreamTopic NONE = new StreamTopic("", "", Format.JSON, Start.EARLIEST, 0);
 
   public StreamTopic(String cluster, String name, Format format, Start start, int generation) {
-    this(cluster, name, format, start, generation, List.of());
+    this(cluster, name, format, start, generation, List.of(), 0, 0);
   }
 
   /** The log append times of an initial load, inclusive. Only the last load can be open. */
@@ -53,7 +63,13 @@ public record StreamTopic(
   }
 
   public StreamTopic withLoads(List<Load> newLoads) {
-    return new StreamTopic(cluster, name, format, start, generation, List.copyOf(newLoads));
+    return new StreamTopic(
+        cluster, name, format, start, generation, List.copyOf(newLoads), lastEndTime, ignoreEndTime);
+  }
+
+  public StreamTopic withEndTimes(long newLastEndTime, long newIgnoreEndTime) {
+    return new StreamTopic(
+        cluster, name, format, start, generation, loads, newLastEndTime, newIgnoreEndTime);
   }
 
   public StreamTopic openLoad(long startTime) {

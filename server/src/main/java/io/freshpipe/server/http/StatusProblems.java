@@ -256,7 +256,7 @@ final class StatusProblems {
   private void addSource(SourceWatermarks.Status source) {
     String subject = "Source " + source.stream() + "/" + source.source();
     Long ageMillis = source.ageMillis();
-    if (source.source().equals(LaterChanges.SOURCE_NAME)) {
+    if (LaterChanges.isSourceName(source.source())) {
       addProblem(
           Severity.CRITICAL,
           "The views of stream %s are stale, since its topic was added, replaced or removed after the restored backup, and records may be missing; apply those changes in order, each once the source of the former topic is on time, backfill what was skipped or deleted, then run 'freshpipe accept-loss %s'"

@@ -116,7 +116,7 @@ final class TopicRoutes {
     // Release 0.3.0 drops laterChanges and keeps the source.
     boolean hasRestoreLoss =
         catalog.getLaterChanges().containsKey(name)
-            || (stream != null && stream.sources().contains(LaterChanges.SOURCE_NAME));
+            || (stream != null && stream.sources().stream().anyMatch(LaterChanges::isSourceName));
     if (stream == null || stream.getTopic().cluster().isEmpty()) {
       if (hasRestoreLoss) {
         return acceptRestoreLoss(name);
