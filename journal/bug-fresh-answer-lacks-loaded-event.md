@@ -1,15 +1,22 @@
-# A fresh answer lacked one event of an initial load
+# A fresh answer seemed to lack one event of an initial load
 
-**Found by** a rerun of a tester's script for soft-deleted schemas, at adabe533. **Open**: the cause is unknown, so there is no test.
+**Found by** a rerun of a tester's script for soft-deleted schemas, at adabe533. **Refuted**: the script's producer loses records before Kafka stores them.
 
-Kafka had acknowledged 10 Avro events of one key, in a topic with three partitions. Then a new cluster of three nodes got its first pipeline, on CPUs that a build shared.
-The first `FRESH` answer whose bound covered those acknowledgments counted 9, and `rejected` listed none. The script read no later answer, so it is unknown whether the event was lost or the bound false.
+The script created a topic, and librdkafka reported 10 Avro events of one key as delivered. A new cluster then loaded the topic, on busy CPUs. Its first `FRESH` answer counted 9, and `rejected` listed none.
+That did not repeat in 52 runs, and two readings of the reader, the claims and the decoder found no path.
 
-| attempt to repeat it | result |
-| --- | --- |
-| The script, with a new cluster each time, on busy CPUs | 52 runs counted 10. |
-| New topics on one running cluster, with the events divided 3, 3, 3 and 8, 1 among Kafka's partitions | No load lacked an event. |
-| Reading `TopicReader`, `KafkaCursor`, `TopicWriter`, `BarrierTracker` and the merge of claims | No path was found. |
+**Cause.** The script produces as soon as the broker's metadata lists the topic, which is before the broker leads its partitions. librdkafka's log of a failing run shows the rest:
 
-The first record waits for its schema, which makes the cursor seek back. Recent changes nearby are 8dd56901 (a reader's handover), 875c4afa (empty fetches) and e3d8fedc (claims for added keys).
-The next attempt should keep the cluster, and compare a later answer and an export with Kafka's offsets.
+1. The first batch, with sequence 0, gets `NOT_LEADER_OR_FOLLOWER`.
+2. The second is already in flight. The broker has become the leader, knows nothing of the producer, and accepts sequence 1.
+3. librdkafka takes that success as proof of the first batch (`IMPLICITACK`), and reports it as delivered.
+
+These runs used the script's broker and producer settings on one CPU, with no freshpipe node (librdkafka 2.0.2, Kafka 4.4.0). Each produced 10 records to a new topic, with gaps of up to 2 ms, and summed Kafka's end offsets.
+
+| the producer starts | topics | with fewer than 10 records |
+| --- | --- | --- |
+| at once, as in the script | 1,031 | 8, most of them with 9 |
+| once every partition's leader answers | 1,200 | 0 |
+
+An independent tester (a model) got the same result separately. The original run kept no offsets, so its cause is inferred from the equal symptom.
+A test that produces to a new topic with librdkafka must first wait for its end offsets. The Kafka port [guards against the same inference](kafka-sequences.md).
