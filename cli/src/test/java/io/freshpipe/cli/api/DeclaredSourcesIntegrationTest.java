@@ -74,13 +74,13 @@ class DeclaredSourcesIntegrationTest {
     String heldBarrier = fetchBarrier();
     long eventTime = System.currentTimeMillis() - 10_000;
     String event = createPayment("s-1", eventTime, cardId).put("device_id", "d-1").toString();
-    assertThat(
-            fixture
-                .callRoute(
-                    1, "POST", "/v1/streams/payments/events?source=east&timeout_ms=2000", event)
-                .json()
-                .at("/results/0/pending_partitions"))
-        .hasToString("[" + stalledPartition + "]");
+    JsonNode unknownResult =
+        fixture
+            .callRoute(1, "POST", "/v1/streams/payments/events?source=east&timeout_ms=2000", event)
+            .json()
+            .at("/results/0");
+    assertThat(unknownResult.path("pending_partitions")).hasToString("[" + stalledPartition + "]");
+    assertThat(unknownResult.path("key_count")).hasToString("2");
     String heldPartitions = ",\"partitions\":[{\"partition\":%d,\"barrier\":" + heldBarrier + "}]";
     assertThat(
             reportWatermark(

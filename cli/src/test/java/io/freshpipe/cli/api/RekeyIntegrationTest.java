@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -34,14 +33,6 @@ class RekeyIntegrationTest {
 
   private static final String SOURCE_PATH = "/v1/streams/payments/sources/east";
   private static final int KEY_COUNT = 16;
-
-  private static final class StaleKeysException extends Exception {
-    private static final long serialVersionUID = 1;
-
-    StaleKeysException(String message) {
-      super(message);
-    }
-  }
 
   @TempDir Path directory;
   private final List<ObjectNode> events = new ArrayList<>();
@@ -109,48 +100,61 @@ class RekeyIntegrationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An HTTP report does not say whether its pending events have the added key",
-      withExceptions = StaleKeysException.class)
   void partitionThatAnHttpSourceHoldsLeavesOtherValuesOfAnAddedKeyFresh() throws Exception {
     try (ClusterFixture fixture = new ClusterFixture(directory)) {
       fixture.startCluster();
       String pipeline = NEW_KEY.replace("{keys:", "{sources: [east], keys:");
       fixture.runSuccessfully("apply", fixture.writeFile("key.yaml", pipeline), "--wait");
       JsonNode heldBarrier = fetchBarrier(fixture);
+      // The hold must exceed the freshness budget.
+      Thread.sleep(3000);
 
-      // The original key is stale in the held partition, and fresh in another.
-      List<String> statuses =
-          await()
-              .pollDelay(Duration.ofSeconds(3))
-              .pollInterval(Duration.ofMillis(100))
-              .atMost(Duration.ofSeconds(60))
-              .until(
-                  () -> {
-                    reportHeldPartition(fixture, heldBarrier);
-                    return readStatuses(fixture);
-                  },
-                  all -> all.subList(0, KEY_COUNT).containsAll(List.of("FRESH", "STALE")));
-
-      if (!statuses.subList(KEY_COUNT, 2 * KEY_COUNT).contains("FRESH")) {
-        throw new StaleKeysException(statuses.toString());
+      // The stream has three keys. A hold for another count may concern any value of the added one.
+      for (String property : List.of("", "\"key_count\": 2,", "\"key_count\": 4,")) {
+        List<String> statuses = awaitHeldPartition(fixture, heldBarrier, property, 0);
+        assertThat(statuses.subList(KEY_COUNT, 2 * KEY_COUNT)).doesNotContain("FRESH");
       }
+      awaitHeldPartition(fixture, heldBarrier, "\"key_count\": 3,", KEY_COUNT);
     }
+  }
+
+  /**
+   * Reports until the {@link #KEY_COUNT} statuses from {@code startIndex} on are stale in the held
+   * partition, and fresh in another. Returns all statuses.
+   */
+  private static List<String> awaitHeldPartition(
+      ClusterFixture fixture, JsonNode heldBarrier, String property, int startIndex) {
+    return await()
+        .pollInterval(Duration.ofMillis(100))
+        .atMost(Duration.ofSeconds(60))
+        .until(
+            () -> {
+              reportHeldPartition(fixture, heldBarrier, property);
+              return readStatuses(fixture);
+            },
+            all ->
+                all.subList(startIndex, startIndex + KEY_COUNT)
+                    .containsAll(List.of("FRESH", "STALE")));
   }
 
   private static JsonNode fetchBarrier(ClusterFixture fixture) throws Exception {
     return fixture.callRoute(1, "GET", SOURCE_PATH + "/barrier", "").json().path("barrier");
   }
 
-  private static void reportHeldPartition(ClusterFixture fixture, JsonNode heldBarrier)
-      throws Exception {
+  private static void reportHeldPartition(
+      ClusterFixture fixture, JsonNode heldBarrier, String property) throws Exception {
     JsonNode partition =
         fixture.callRoute(1, "GET", "/v1/locate?entity=card&key=0", "").json().path("partition");
     String report =
         """
-        {"event_time": %d, "barrier": %s, "partitions": [{"partition": %s, "barrier": %s}]}
+        {%s "event_time": %d, "barrier": %s, "partitions": [{"partition": %s, "barrier": %s}]}
         """
-            .formatted(System.currentTimeMillis(), fetchBarrier(fixture), partition, heldBarrier);
+            .formatted(
+                property,
+                System.currentTimeMillis(),
+                fetchBarrier(fixture),
+                partition,
+                heldBarrier);
     ClusterFixture.Answer answer = fixture.callRoute(1, "POST", SOURCE_PATH + "/watermark", report);
     assertThat(answer.status()).as("%s", answer).isEqualTo(200);
   }

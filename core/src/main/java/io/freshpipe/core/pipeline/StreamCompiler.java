@@ -136,7 +136,9 @@ final class StreamCompiler {
     StreamTopic topic =
         value == null
             ? previous
-            : TopicCompiler.compileTopic(value, previous).withLoads(previous.loads()).withEndTimes(previous.lastEndTime(), previous.ignoreEndTime());
+            : TopicCompiler.compileTopic(value, previous)
+                .withLoads(previous.loads())
+                .withEndTimes(previous.lastEndTime(), previous.ignoreEndTime());
     if (!topic.getSourceName().equals(previous.getSourceName())) {
       sources.remove(previous.getSourceName());
     }

@@ -37,7 +37,7 @@ public final class LaterTopics {
           changesByName.merge(
               later.name(),
               RestoredTopicHold.describeStream(
- later, timeMillis, hasTopicChange, hasRevertedIgnore(stream, later)),
+                  later, timeMillis, hasTopicChange, hasRevertedIgnore(stream, later)),
               LaterChanges::merge);
         }
       }
@@ -78,7 +78,9 @@ public final class LaterTopics {
         && !(stream.getTopic().hasReader() && TopicKey.of(stream).equals(key));
   }
 
-  /** A {@code stream} that ignores unknown fields needs no hold, since it stays so until an apply. */
+  /**
+   * A {@code stream} that ignores unknown fields needs no hold, since it stays so until an apply.
+   */
   private static boolean hasRevertedIgnore(@Nullable StreamSchema stream, StreamSchema later) {
     long ignoreEndTime = later.getTopic().ignoreEndTime();
     return stream == null

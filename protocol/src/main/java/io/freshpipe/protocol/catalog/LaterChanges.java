@@ -21,8 +21,8 @@ public record LaterChanges(
     boolean hasTopicChange) {
   /**
    * The entry in {@link StreamSchema#sources} for {@code hasTopicChange}. Nothing reports for it,
-   * so the views are stale with any topic or none. The name is valid in {@code retired_sources}, which is
-   * the only way in which release 0.3.0 can remove it.
+   * so the views are stale with any topic or none. The name is valid in {@code retired_sources},
+   * which is the only way in which release 0.3.0 can remove it.
    */
   public static final String SOURCE_NAME = "restore.topics";
 

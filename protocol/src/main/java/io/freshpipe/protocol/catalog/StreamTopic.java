@@ -64,7 +64,14 @@ public record StreamTopic(
 
   public StreamTopic withLoads(List<Load> newLoads) {
     return new StreamTopic(
-        cluster, name, format, start, generation, List.copyOf(newLoads), lastEndTime, ignoreEndTime);
+        cluster,
+        name,
+        format,
+        start,
+        generation,
+        List.copyOf(newLoads),
+        lastEndTime,
+        ignoreEndTime);
   }
 
   public StreamTopic withEndTimes(long newLastEndTime, long newIgnoreEndTime) {

@@ -270,7 +270,7 @@ final class EventRoutes {
                     json,
                     result,
                     sourceWrite != null && result.status() == WriteStatus.UNKNOWN
-                        ? sourceWrite.listPendingPartitions(index)
+                        ? sourceWrite.describeHold(index)
                         : null);
               }
               json.writeEndArray();
@@ -279,8 +279,7 @@ final class EventRoutes {
         .withReportsWrite(true);
   }
 
-  static void writeResult(
-      JsonGenerator json, WriteResult result, @Nullable List<PartitionKeys> pendingPartitions) {
+  static void writeResult(JsonGenerator json, WriteResult result, SourceWrite.@Nullable Hold hold) {
     json.writeStartObject();
     json.writeStringProperty("status", result.status().name());
     if (result.isAcknowledged()) {
@@ -298,11 +297,12 @@ final class EventRoutes {
       }
     } else {
       json.writeStringProperty("error", result.error());
-      if (pendingPartitions != null) {
+      if (hold != null) {
         json.writePOJOProperty(
             "pending_partitions",
-            pendingPartitions.stream().map(PartitionKeys::partition).toList());
-        json.writeNumberProperty("partition_count", pendingPartitions.getFirst().partitionCount());
+            hold.partitions().stream().map(PartitionKeys::partition).toList());
+        json.writeNumberProperty("partition_count", hold.partitions().getFirst().partitionCount());
+        json.writeNumberProperty("key_count", hold.keyCount());
       }
     }
     json.writeEndObject();

@@ -47,18 +47,21 @@ final class SourceRoutes {
     String source = request.getString("source");
     JsonObjectReader body =
         JsonObjectReader.parseBody(
-            request.body(), List.of("event_time", "barrier", "partitions", "partition_count"));
+            request.body(),
+            List.of("event_time", "barrier", "partitions", "partition_count", "key_count"));
     return ClusterRouting.getStream(node, client, request.getString("stream"), source)
         .thenCompose(
             stream -> {
               String barrierRoute =
                   "GET /v1/streams/%s/sources/%s/barrier".formatted(stream.name(), source);
-              return client.reportSource(stream.id(), source, readProgress(body, barrierRoute));
+              return client.reportSource(
+                  stream.id(), source, readProgress(body, stream, barrierRoute));
             })
         .thenApply(response -> encodeAnswer(response, /* isReport= */ true));
   }
 
-  private SourceProgress readProgress(JsonObjectReader body, String barrierRoute) {
+  private SourceProgress readProgress(
+      JsonObjectReader body, StreamSchema stream, String barrierRoute) {
     Map<Integer, Long> lowerTimes = new HashMap<>();
     Map<Integer, Barrier> olderBarriers = new HashMap<>();
     int lastPartition = client.getRoutingTable().replicas().size() - 1;
@@ -82,12 +85,19 @@ final class SourceRoutes {
         body.hasProperty("partition_count")
             ? body.getInt("partition_count", 1, ClusterMetadata.MAX_PARTITION_COUNT)
             : 0;
+    // A result's node may have had another catalog, so a different count is no error.
+    int keyCount =
+        body.hasProperty("key_count")
+                && body.getInt("key_count", 0, Integer.MAX_VALUE) == stream.countWrittenKeys()
+            ? stream.countWrittenKeys()
+            : SourceProgress.UNKNOWN_KEY_COUNT;
     return new SourceProgress(
         SourcePart.WHOLE,
         new PartitionedWatermark<>(body.getTime("event_time"), lowerTimes, partitionCount),
         readBarrier(body, barrierRoute),
         olderBarriers,
-        partitionCount);
+        partitionCount,
+        keyCount);
   }
 
   private static Barrier readBarrier(JsonObjectReader object, String barrierRoute) {

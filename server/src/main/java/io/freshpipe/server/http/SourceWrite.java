@@ -23,6 +23,13 @@ final class SourceWrite implements KeyListener {
   // By entity, the indexes of the events whose key is acknowledged.
   private final Map<String, BitSet> acknowledgedIndexes = new HashMap<>();
 
+  /**
+   * What an {@code UNKNOWN} event must hold.
+   *
+   * @param keyCount how many of the stream's keys {@code partitions} cover
+   */
+  record Hold(List<PartitionKeys> partitions, int keyCount) {}
+
   /** {@code watermark} is null before the source's first report. */
   SourceWrite(List<EncodedEvent> events, @Nullable PartitionedWatermark<Long> watermark) {
     this.events = new ArrayList<>(events);
@@ -47,6 +54,10 @@ final class SourceWrite implements KeyListener {
       }
     }
     return marked;
+  }
+
+  Hold describeHold(int eventIndex) {
+    return new Hold(listPendingPartitions(eventIndex), events.get(eventIndex).countWrittenKeys());
   }
 
   /**

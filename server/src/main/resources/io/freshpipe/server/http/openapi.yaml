@@ -74,6 +74,7 @@ paths:
                 barrier: {type: string}
                 event_time: {type: [string, integer], description: RFC 3339 or epoch milliseconds.}
                 partition_count: {type: integer, minimum: 1, description: "The lowest one in the results that named these partitions. Default: the count before the first split."}
+                key_count: {type: integer, minimum: 0, description: "That of the unacknowledged events' last results, if they all have the same. Without it, a listed partition holds back all values of a key that was added to the stream."}
                 partitions:
                   type: array
                   maxItems: 256
@@ -791,6 +792,7 @@ components:
         conflict: {type: boolean, description: True if a DUPLICATE's fields differ from the stored copy's; otherwise absent.}
         pending_partitions: {type: array, items: {type: integer}, description: The partitions that have not acknowledged a declared source's UNKNOWN event.}
         partition_count: {type: integer, description: The count under which pending_partitions are numbered.}
+        key_count: {type: integer, description: How many of the stream's keys pending_partitions cover.}
         late: {type: boolean, description: True if the event is at or below its source's watermark; otherwise absent.}
         error: {type: string}
 
