@@ -44,6 +44,22 @@ public final class CompiledExpression {
     this.evaluator = evaluator;
   }
 
+  /**
+   * Returns an expression that evaluates {@code earlier} for an input whose time is before {@code
+   * minTimeMillis}. Both must have the same text and variables.
+   */
+  CompiledExpression withEarlierEvaluation(long minTimeMillis, CompiledExpression earlier) {
+    return new CompiledExpression(
+        type,
+        inputIndexes,
+        inputUses,
+        plainInputIndex,
+        computedPatternCount,
+        (input, result) ->
+            (input.getTimeMillis() < minTimeMillis ? earlier.evaluator : evaluator)
+                .evaluate(input, result));
+  }
+
   /** Returns the number of LIKE patterns that are not literals, whose cost can be quadratic. */
   public int getComputedPatternCount() {
     return computedPatternCount;

@@ -2,6 +2,8 @@ package io.freshpipe.core.expression;
 
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.TimeZoneRules;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.record.FieldValues;
 import java.util.List;
@@ -22,6 +24,22 @@ public final class GroupEvaluator {
 
   public GroupEvaluator(List<CompiledExpression> parts) {
     this.parts = parts;
+  }
+
+  /** Compiles a part for {@code stream}, with the result of {@code listRowTimeZones}. */
+  public static CompiledExpression compilePart(
+      String sql, StreamSchema stream, List<TimeZoneRules> timeZones) {
+    Scope scope = ViewScopes.createStreamScope(stream);
+    CompiledExpression part =
+        ExpressionCompiler.compile(
+            sql, scope.withTimeZones(timeZones.isEmpty() ? null : timeZones.getFirst()));
+    for (int index = 1; index < timeZones.size() && SqlTimes.mayUseTimeZone(sql); index++) {
+      TimeZoneRules copy = timeZones.get(index);
+      part =
+          ExpressionCompiler.compile(sql, scope.withTimeZones(copy))
+              .withEarlierEvaluation(copy.findMinEventTime(stream.id()), part);
+    }
+    return part;
   }
 
   /**

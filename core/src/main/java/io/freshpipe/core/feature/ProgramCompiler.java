@@ -3,6 +3,8 @@ package io.freshpipe.core.feature;
 import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.core.expression.CompiledExpression;
 import io.freshpipe.core.expression.ExpressionCompiler;
+import io.freshpipe.core.expression.GroupEvaluator;
+import io.freshpipe.core.expression.SqlTimes;
 import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -74,8 +76,15 @@ public final class ProgramCompiler {
   }
 
   List<CompiledExpression> compileGroupBy(int streamId) {
+    List<TimeZoneRules> timeZones =
+        catalog.getEvaluationRules().listRowTimeZones(definition.id(), streamId);
     return definition.groupBy().stream()
-        .map(part -> compileExpression(streamId, part.expression()))
+        .map(ViewDefinition.GroupPart::expression)
+        .map(
+            sql ->
+                timeZones.size() > 1 && SqlTimes.mayUseTimeZone(sql)
+                    ? GroupEvaluator.compilePart(sql, getStream(streamId), timeZones)
+                    : compileExpression(streamId, sql))
         .toList();
   }
 

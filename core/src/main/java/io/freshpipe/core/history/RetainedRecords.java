@@ -44,6 +44,8 @@ final class RetainedRecords {
     private final MergingCursor records;
     private final NewestRecords newest;
     private final GroupEvaluator groups;
+    // A record from this time on may leave its row, so it supersedes no other.
+    private final long endTime;
     private Map<ByteBuffer, Integer> rowIndexesByKey = new HashMap<>();
     private long groupBytes;
     private byte[] key = new byte[0];
@@ -53,6 +55,7 @@ final class RetainedRecords {
       this.values = values;
       this.divisor = divisor;
       this.remainder = remainder;
+      endTime = values.mayRegroupRecords() ? cutoffTime : Long.MAX_VALUE;
       newest = new NewestRecords(values);
       groups = Objects.requireNonNull(new CompilationTask<>(values::compileGroups).runSlice());
       records = cursorFactory.get();
@@ -87,7 +90,8 @@ final class RetainedRecords {
         rowIndexesByKey = rowIndexesByKey.isEmpty() ? rowIndexesByKey : new HashMap<>();
         groupBytes = 0;
       }
-      if (!values.legacyOrder().isEvent(record.getKind(), record.getTimeMillis())
+      if (record.getTimeMillis() >= endTime
+          || !values.legacyOrder().isEvent(record.getKind(), record.getTimeMillis())
           || values
               .expiredRecords()
               .containsRecord(record.getTimeMillis(), record.getLogAppendTimeMillis())) {

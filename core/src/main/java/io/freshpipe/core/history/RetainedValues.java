@@ -3,8 +3,12 @@ package io.freshpipe.core.history;
 import io.freshpipe.core.expression.ExpressionCompiler;
 import io.freshpipe.core.expression.GroupEvaluator;
 import io.freshpipe.core.expression.Scope;
+import io.freshpipe.core.expression.SqlTimes;
+import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.catalog.ExpiredRecords;
 import io.freshpipe.protocol.catalog.LegacyOrder;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.TimeZoneRules;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.List;
@@ -13,14 +17,16 @@ import java.util.stream.IntStream;
 /**
  * What the windowless {@code last} features with one {@code group_by} keep of each row.
  *
- * @param groupBy SQL expressions in {@code scope}; empty for one row for each key
+ * @param groupBy SQL expressions on {@code stream}; empty for one row for each key
+ * @param timeZones the rules of {@code groupBy}, oldest first
  * @param fields the row's newest non-null value of these fields never expires; read-only
  * @param keepsNewestRecord whether the row's newest record stays too, for its time or its nulls
  * @param expiredRecords the features ignore these
  */
 record RetainedValues(
     List<String> groupBy,
-    Scope scope,
+    StreamSchema stream,
+    List<TimeZoneRules> timeZones,
     BitSet fields,
     boolean keepsNewestRecord,
     LegacyOrder legacyOrder,
@@ -32,6 +38,13 @@ record RetainedValues(
         && other.fields.stream().allMatch(fields::get);
   }
 
+  /**
+   * Returns whether later time zone rules can move a record that has not expired to another row.
+   */
+  boolean mayRegroupRecords() {
+    return groupBy.stream().anyMatch(SqlTimes::mayUseTimeZone);
+  }
+
   boolean isEmpty() {
     return !keepsNewestRecord && fields.isEmpty();
   }
@@ -40,6 +53,7 @@ record RetainedValues(
    * Returns the fields that a kept record needs: its values, and those that determine its group.
    */
   IntStream streamStoredFields() {
+    Scope scope = ViewScopes.createStreamScope(stream);
     return IntStream.concat(
         fields.stream(),
         groupBy.stream()
@@ -49,7 +63,7 @@ record RetainedValues(
 
   GroupEvaluator compileGroups() {
     return new GroupEvaluator(
-        groupBy.stream().map(sql -> ExpressionCompiler.compile(sql, scope)).toList());
+        groupBy.stream().map(sql -> GroupEvaluator.compilePart(sql, stream, timeZones)).toList());
   }
 
   /** Segments store the sum of these hashes. */

@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +40,7 @@ final class RetentionRules {
 
   /** Determines the records among which a row's newest values are kept. */
   private record RowSelection(
-      List<String> groupBy, @Nullable TimeZoneRules timeZones, ExpiredRecords expiredRecords) {}
+      List<String> groupBy, List<TimeZoneRules> timeZones, ExpiredRecords expiredRecords) {}
 
   RetentionRules(Catalog catalog) {
     this.catalog = catalog;
@@ -122,7 +121,8 @@ final class RetentionRules {
         List<String> groupBy =
             view.groupBy().stream().map(ViewDefinition.GroupPart::expression).toList();
         for (int groupId : listRuleGroupIds(entry, groupBy)) {
-          TimeZoneRules timeZones = catalog.getEvaluationRules().findTimeZones(groupId);
+          List<TimeZoneRules> timeZones =
+              catalog.getEvaluationRules().listRowTimeZones(groupId, stream.id());
           for (ViewDefinition.Feature feature : view.features()) {
             if (feature.streamId() == stream.id()) {
               featuresBySelection
@@ -171,7 +171,8 @@ final class RetentionRules {
     }
     return new RetainedValues(
         selection.groupBy(),
-        ViewScopes.createStreamScope(stream).withTimeZones(selection.timeZones()),
+        stream,
+        selection.timeZones(),
         retainedFields,
         keepsNewestRecord,
         Objects.requireNonNull(stream.legacyOrder()),

@@ -67,19 +67,64 @@ public final class EvaluationRulesPlanner {
     EvaluationRules rules = catalog.getEvaluationRules();
     TimeZoneRules newest = rules.findNewestTimeZones();
     String jdkVersion = TimeZoneDatabase.getJdkVersion();
-    List<TimeZoneRules> timeZones = new ArrayList<>(rules.timeZones());
-    timeZones.removeIf(
-        older ->
-            !older.equals(newest)
-                && streamGroups(catalog)
-                    .filter(group -> older.equals(rules.findTimeZones(group.id())))
-                    .noneMatch(EvaluationRulesPlanner::mayUseTimeZones));
+    List<TimeZoneRules> timeZones = new ArrayList<>();
+    // The newest copy stays, and so does the one before a copy with horizons.
+    boolean isRequired = true;
+    for (TimeZoneRules copy : rules.timeZones().reversed()) {
+      if (isRequired
+          || streamGroups(catalog)
+              .filter(group -> copy.equals(rules.findTimeZones(group.id())))
+              .anyMatch(EvaluationRulesPlanner::mayUseTimeZones)) {
+        timeZones.addFirst(removeUnusedHorizons(copy, catalog));
+        isRequired = !timeZones.getFirst().horizons().isEmpty();
+      }
+    }
     if ((newest == null || newest.version().compareTo(jdkVersion) < 0)
         && catalog.views().stream().anyMatch(view -> mayUseTimeZones(view.definition()))) {
       timeZones.add(
-          new TimeZoneRules(minGroupId, jdkVersion, TimeZoneDatabase.load(null).encode()));
+          new TimeZoneRules(
+              minGroupId,
+              jdkVersion,
+              TimeZoneDatabase.load(null).encode(),
+              newest == null ? List.of() : listHorizons(catalog)));
     }
     return List.copyOf(timeZones);
+  }
+
+  /** Returns the horizons of the streams with expired values in rows that depend on a zone. */
+  private static List<TimeZoneRules.Horizon> listHorizons(Catalog catalog) {
+    return catalog.streams().stream()
+        .filter(stream -> stream.computeMaxHorizon() > stream.minAcceptedTime())
+        .filter(
+            stream ->
+                streamZoneGroupedFeatures(catalog, stream.id())
+                    .anyMatch(feature -> feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW))
+        .map(stream -> new TimeZoneRules.Horizon(stream.id(), stream.computeMaxHorizon()))
+        .toList();
+  }
+
+  /** A horizon stays while it applies to any group, since a group's rules never change. */
+  private static TimeZoneRules removeUnusedHorizons(TimeZoneRules copy, Catalog catalog) {
+    return new TimeZoneRules(
+        copy.minGroupId(),
+        copy.version(),
+        copy.data(),
+        copy.horizons().stream()
+            .filter(
+                horizon ->
+                    streamZoneGroupedFeatures(catalog, horizon.streamId()).findAny().isPresent())
+            .toList());
+  }
+
+  private static Stream<ViewDefinition.Feature> streamZoneGroupedFeatures(
+      Catalog catalog, int streamId) {
+    return streamGroups(catalog)
+        .filter(
+            group ->
+                group.groupBy().stream()
+                    .anyMatch(part -> SqlTimes.mayUseTimeZone(part.expression())))
+        .flatMap(group -> group.features().stream())
+        .filter(feature -> feature.streamId() == streamId);
   }
 
   private static Stream<ViewDefinition> streamGroups(Catalog catalog) {

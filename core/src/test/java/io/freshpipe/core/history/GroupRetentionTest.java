@@ -4,28 +4,32 @@ import static io.freshpipe.core.history.TestLog.START_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.expression.TimeZoneDatabase;
+import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.pipeline.ApplyOptions;
 import io.freshpipe.core.pipeline.EvaluationRulesPlanner;
 import io.freshpipe.core.pipeline.PipelineCompiler;
+import io.freshpipe.core.pipeline.RegroupingPlanner;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.EvaluationRules;
 import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.Regrouping;
 import io.freshpipe.protocol.catalog.TimeZoneRules;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.record.RecordCursor;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneRules;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NoSuchElementException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GroupRetentionTest {
   private static final long DAY_MILLIS = 86_400_000;
@@ -113,19 +117,69 @@ class GroupRetentionTest {
         .containsExactly(1L, 2L);
   }
 
+  /** The later rules put the two records in different rows. The horizon follows 1 or 2 of them. */
+  @ParameterizedTest
+  @ValueSource(longs = {START_MILLIS - 1, START_MILLIS})
+  void laterTimeZoneRulesGiveTheSameRowsBeforeAndAfterRetention(long horizon) throws IOException {
+    Catalog catalog = withHorizon(writeAroundMidnight(/* offsetHours= */ 9), horizon);
+    List<Long> keptOffsets = purgeUntilHorizon(catalog).stream().map(TestLog.Row::offset).toList();
+
+    Catalog replaced = replaceGroups(catalog);
+
+    assertThat(findNewestOffsets(replaced, keptOffsets))
+        .isEqualTo(findNewestOffsets(replaced, List.of(1L, 2L)))
+        .hasSize(horizon == START_MILLIS ? 1 : 2);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "Retention cannot know which expired records later rules put in rows of their own",
-      withExceptions = NoSuchElementException.class)
-  void keepsTheValuesOfAGroupWithLaterTimeZoneRules() throws IOException {
-    Catalog catalog = writeAroundMidnight(/* offsetHours= */ 9);
+  void expiredRecordsKeepTheirRowsAfterTheReplacementUntilTheirViewIsDropped() throws IOException {
+    Catalog replaced =
+        replaceGroups(withHorizon(writeAroundMidnight(/* offsetHours= */ 3), START_MILLIS));
 
-    List<Long> offsets = purgeRecords(catalog).stream().map(TestLog.Row::offset).toList();
+    assertThat(purgeRecords(replaced)).map(TestLog.Row::offset).containsExactly(1L, 2L);
+    assertThat(findNewestOffsets(replaced, List.of(1L, 2L))).hasSize(2);
+    assertThat(EvaluationRulesPlanner.updateRules(replaced, replaced.nextViewId()))
+        .isEqualTo(replaced);
+    Catalog dropped = replaced.withViews(List.of(replaced.findView("cards", 1)));
+    assertThat(
+            EvaluationRulesPlanner.updateRules(dropped, dropped.nextViewId())
+                .getEvaluationRules()
+                .timeZones())
+        .map(TimeZoneRules::version)
+        .containsExactly(TimeZoneDatabase.getJdkVersion());
+  }
 
-    assertThat(offsets).contains(2L);
-    if (!offsets.contains(1L)) {
-      throw new NoSuchElementException("the value of the first day is deleted");
+  /** Returns the catalog after a complete replacement with this JDK's time zone rules. */
+  private static Catalog replaceGroups(Catalog catalog) {
+    Catalog updated =
+        EvaluationRulesPlanner.updateRules(
+            catalog.withViews(
+                catalog.views().stream()
+                    .map(view -> view.withState(ViewState.READY, null))
+                    .toList()),
+            catalog.nextViewId());
+    Regrouping regrouping =
+        RegroupingPlanner.planReplacement(
+            updated, EvaluationRulesPlanner.findOutdatedGroup(updated));
+    Catalog building = updated.withRegrouping(regrouping);
+    Catalog finished =
+        building.withViews(building.views().stream().map(regrouping::relocateFeatures).toList());
+    return EvaluationRulesPlanner.updateRules(finished, finished.nextViewId());
+  }
+
+  /** Returns the last of {@code offsets} in each row of the grouped view. */
+  private Map<ByteBuffer, Long> findNewestOffsets(Catalog catalog, List<Long> offsets) {
+    int groupId = catalog.findView("pairs", 1).listGroupIds().getFirst();
+    ViewProgram program = ViewProgram.compile(catalog.findGroup(groupId).definition(), catalog);
+    Map<ByteBuffer, Long> offsetsByRow = new HashMap<>();
+    RecordCursor record = new RecordCursor();
+    log.batches.getFirst().resetCursor(record);
+    for (long offset = 1; record.next(); offset++) {
+      if (offsets.contains(offset)) {
+        offsetsByRow.put(ByteBuffer.wrap(program.findRowKey(record)), offset);
+      }
     }
+    return offsetsByRow;
   }
 
   /**
@@ -138,7 +192,8 @@ class GroupRetentionTest {
         START_MILLIS,
         false,
         List.of(
-            TestEvent.create("a", "first day", START_MILLIS - 2, "open", midnightMillis - 1),
+            TestEvent.create(
+                "a", "first day", START_MILLIS - DAY_MILLIS, "open", midnightMillis - 1),
             TestEvent.create("a", "second day", START_MILLIS - 1, "open", midnightMillis)));
     replica.sealBatches(log.batches);
     String data =
@@ -162,10 +217,16 @@ class GroupRetentionTest {
         .isEqualTo(START_MILLIS - 3_600_000);
   }
 
+  private static Catalog withHorizon(Catalog catalog, long horizon) {
+    return catalog.withStreams(List.of(catalog.findStream(1).withRetentionHorizon(horizon)));
+  }
+
   private List<TestLog.Row> purgeRecords(Catalog catalog) throws IOException {
-    replica.catalog =
-        catalog.withStreams(
-            List.of(catalog.findStream(1).withRetentionHorizon(START_MILLIS + DAY_MILLIS)));
+    return purgeUntilHorizon(withHorizon(catalog, START_MILLIS + DAY_MILLIS));
+  }
+
+  private List<TestLog.Row> purgeUntilHorizon(Catalog catalog) throws IOException {
+    replica.catalog = catalog;
     replica.runTicks(3, log.getLastOffset(), START_MILLIS + 100 * DAY_MILLIS);
     return replica.scanRows(log.getLastOffset(), 0, 1, 2);
   }

@@ -1,5 +1,6 @@
 package io.freshpipe.protocol.catalog;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,23 @@ public record EvaluationRules(int minExactSumGroupId, List<TimeZoneRules> timeZo
         .filter(rules -> rules.minGroupId() <= groupId)
         .reduce((older, newer) -> newer)
         .orElse(null);
+  }
+
+  /**
+   * Returns the copies that a group's {@code group_by} applies to a stream's events, oldest first.
+   * Each but the first applies from its {@link TimeZoneRules#findMinEventTime} on.
+   */
+  public List<TimeZoneRules> listRowTimeZones(int groupId, int streamId) {
+    List<TimeZoneRules> copies = new ArrayList<>();
+    for (TimeZoneRules copy : timeZones) {
+      if (copy.minGroupId() <= groupId) {
+        if (copy.findMinEventTime(streamId) == Long.MIN_VALUE) {
+          copies.clear();
+        }
+        copies.add(copy);
+      }
+    }
+    return copies;
   }
 
   /** Returns the rules of derived features and of new groups. */
