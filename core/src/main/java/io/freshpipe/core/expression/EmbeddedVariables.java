@@ -3,6 +3,7 @@ package io.freshpipe.core.expression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.stream.Stream;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.Function;
@@ -60,16 +61,21 @@ public final class EmbeddedVariables {
           when syntax.getText(column.getColumnName()).equalsIgnoreCase(variableName) ->
           Stream.of(Embedding.UNCHANGED);
       case Concat concat -> analyzeConcatenation(flattenConcatenation(concat).toList());
-      case TrimFunction trim ->
-          analyzeTruncation(
-              trim.isUsingFromKeyword() ? trim.getFromExpression() : trim.getExpression());
+      case TrimFunction trim -> {
+        List<Expression> operands =
+            Stream.of(trim.getExpression(), trim.getFromExpression())
+                .filter(Objects::nonNull)
+                .toList();
+        yield analyzeTrim(trim.isUsingFromKeyword() ? operands.reversed() : operands);
+      }
       case Function function ->
           switch (syntax.getText(function.getName()).toLowerCase(Locale.ROOT)) {
             case "concat" -> analyzeConcatenation(listArguments(function));
             case "lower", "upper" ->
                 analyzeExpression(listArguments(function).getFirst())
                     .map(inner -> new Embedding(inner.start(), inner.end(), true));
-            case "trim", "ltrim", "rtrim", "substring", "substr" ->
+            case "trim", "ltrim", "rtrim" -> analyzeTrim(listArguments(function));
+            case "substring", "substr" ->
                 analyzeTruncation(listArguments(function).getFirst());
             default -> analyzeSelection(function);
           };
@@ -80,6 +86,30 @@ public final class EmbeddedVariables {
   private Stream<Embedding> analyzeSelection(Expression expression) {
     return ReturnedVariables.listResults(syntax, expression).stream()
         .flatMap(this::analyzeExpression);
+  }
+
+  /** {@code arguments} are the text and, optionally, the characters to remove instead of spaces. */
+  private Stream<Embedding> analyzeTrim(List<? extends Expression> arguments) {
+    if (arguments.size() > 1) {
+      return analyzeTruncation(arguments.getFirst());
+    }
+    List<Embedding> embeddings = new ArrayList<>();
+    for (Embedding inner : analyzeExpression(arguments.getFirst()).distinct().toList()) {
+      for (Boundary start : listTrimmedBoundaries(inner.start(), "\\A\\p{Zs}+")) {
+        for (Boundary end : listTrimmedBoundaries(inner.end(), "\\p{Zs}+\\z")) {
+          embeddings.add(new Embedding(start, end, true));
+        }
+      }
+    }
+    return embeddings.stream();
+  }
+
+  /** If a trim removes the outer spaces of a literal, the result has no text beyond it. */
+  private static List<Boundary> listTrimmedBoundaries(Boundary boundary, String outerSpaceRegex) {
+    String literal = boundary.literal().replaceFirst(outerSpaceRegex, "");
+    return literal.equals(boundary.literal())
+        ? List.of(boundary)
+        : List.of(boundary, new Boundary(literal, true));
   }
 
   /** The result may lack any part of the text beside the variable. */

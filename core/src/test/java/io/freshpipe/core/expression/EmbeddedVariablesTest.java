@@ -35,6 +35,9 @@ class EmbeddedVariablesTest {
           'a' || 'b''' || concat('c', card, 'd') || 'e' ; ab'c<exact>de
           'a' || concat(city, card, city) || 'b'      ; *<exact>*
           substring('ab' || card, 2)                  ; *<converted>
+          trim(card || ':' || city)                   ; <converted>:*
+          ltrim(city || ' x' || card)                 ; * x<converted>, x<converted>
+          trim(card || ':' || city, 'x')              ; <converted>*
           card || ':' || card                         ; <exact>:*, *:<exact>
           """)
   void findsThePossiblePositionsOfAVariable(String sql, String expected) {

@@ -341,6 +341,43 @@ class PendingErasureTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          trim(card || ':' || merchant)                    ; %s:7
+          trim(BOTH FROM merchant || ' ' || card)          ; 7 %s
+          rtrim(card || ' ' || if(amount > 99, 'big', '')) ; %s
+          """)
+  void trimmedGroupLosesOnlyTheErasedKeysEvents(String expression, String groupFormat) {
+    try (ErasureFixture cluster = createCluster(0)) {
+      cluster.test.applyPipeline(
+          1,
+          """
+          views:
+            trimmed:
+              version: 1
+              entity: merchant
+              group_by: ["%s"]
+              features: {total: {stream: payments, function: sum, value: amount, window: 1d}}
+          """
+              .formatted(expression));
+      cluster.test.waitUntilReady("trimmed", 1);
+      cluster.postponeBatches();
+      List<String> cards = List.of("card-one", "card-one-b", "b-card-one");
+      cards.forEach(card -> writePayment(cluster, card, 0, card, 7, 1));
+
+      cluster.eraseKey("card", "card-one", false);
+
+      assertThat(cards)
+          .map(card -> new KeyRead("trimmed", 1, "7").withGroup(groupFormat.formatted(card)))
+          .map(read -> cluster.test.readKey(cluster.client, read).features().getValue("total"))
+          .containsExactly(0L, 1L, 1L);
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 2})
   void lateEventDuringTheBatchAddsNoDistinctString(int indexNodeCount) {
     try (ErasureFixture cluster = createCluster(indexNodeCount)) {
