@@ -12,3 +12,11 @@ While the import of erasures is pending, the reader stores no invalid record. Th
 **Cost.** A reader that is behind the last erasure stores invalid records more slowly: binary data takes one hash for each byte and key length. Once its memory is full of them, valid records wait too.
 
 **Test.** `TopicIntegrationTest#invalidRecordThatIsReadAfterAnErasureLosesTheKey`
+
+## The Kafka port
+
+A review found the same for a record in a producer's buffer during `erase`, and a test reproduced it. The port now applies the same rule (`InvalidRecordSearch`). A record with a later timestamp is no earlier data, and loses only its key fields.
+
+**Cost.** The valid events of that write wait for the search, and so does the producer's connection.
+
+**Test.** `ProduceHandlerTest#searchesAnInvalidRecordUnlessItsTimestampIsAfterTheErasure`

@@ -5,7 +5,10 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.rejected.RejectedFormat;
 import io.freshpipe.protocol.rejected.RejectedRecord;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import io.freshpipe.protocol.catalog.Erasures;
 import java.util.Objects;
 import org.apache.kafka.common.message.ProduceResponseData.BatchIndexAndErrorMessage;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
@@ -25,6 +28,7 @@ final class ProduceBatch {
   private @Nullable StreamSchema schema;
   private SequenceGuard.@Nullable Range range;
   private long timestamp;
+  private long minInvalidTimestamp = Long.MAX_VALUE;
   private int tombstoneCount;
 
   ProduceBatch(String topic, int topicPartition) {
@@ -65,6 +69,13 @@ final class ProduceBatch {
 
   List<RejectedRecord> getInvalidRecords() {
     return invalidRecords;
+  }
+
+  /** Overwrites erased keys in the invalid records. The batch must be unused until that ends. */
+  CompletableFuture<Void> eraseKeys(Erasures erasures) {
+    return InvalidRecordSearch.eraseKeys(
+            erasures, getSchema(), List.copyOf(invalidRecords), minInvalidTimestamp)
+        .thenAccept(erased -> Collections.copy(invalidRecords, erased));
   }
 
   /**
@@ -108,7 +119,8 @@ final class ProduceBatch {
     tombstoneCount++;
   }
 
-  void addInvalidRecord(RejectedRecord record) {
+  void addInvalidRecord(RejectedRecord record, long recordTimestamp) {
+    minInvalidTimestamp = Math.min(minInvalidTimestamp, recordTimestamp);
     if (recordErrors.size() < MAX_RECORD_ERRORS) {
       recordErrors.add(
           new BatchIndexAndErrorMessage()

@@ -274,7 +274,7 @@ final class ProduceDecoder {
             computeIdentity(batch, record.timestamp(), bytes), clientId, storedReason, bytes);
     // The write encodes a copy of the record.
     countBytes(ENCODING_OVERHEAD_BYTES + rejected.computeSizeBytes());
-    batch.addInvalidRecord(rejected);
+    batch.addInvalidRecord(rejected, record.timestamp());
     if (bytes.length > RejectedRecord.MAX_VALUE_BYTES) {
       batch.failWithRecordErrors(
           "an invalid record exceeds the limit of " + RejectedRecord.MAX_VALUE_BYTES + " bytes");

@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import io.freshpipe.protocol.catalog.Erasures;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -131,8 +133,8 @@ final class ProduceHandler {
         return awaitSchema(pendingSchema);
       }
       return isFirst && batches.stream().anyMatch(ProduceBatch::dependsOnCatalog)
-          ? confirmCatalog(version -> version > catalogVersion ? decodeAgain() : loadPositions())
-          : loadPositions();
+          ? confirmCatalog(version -> version > catalogVersion ? decodeAgain() : eraseKeys())
+          : eraseKeys();
     }
 
     /**
@@ -200,6 +202,23 @@ final class ProduceHandler {
           batches.stream().filter(batch -> batch.getError() == Errors.REQUEST_TIMED_OUT).toList(),
           RequestMemory.TIMEOUT_REASON);
       return finish(true);
+    }
+
+    private CompletableFuture<Outcome> eraseKeys() {
+      List<ProduceBatch> invalidBatches =
+          batches.stream()
+              .filter(batch -> !batch.hasFailed() && !batch.getInvalidRecords().isEmpty())
+              .toList();
+      if (invalidBatches.isEmpty()) {
+        return loadPositions();
+      }
+      Erasures erasures = Objects.requireNonNull(backend.getMetadata()).catalog().getErasures();
+      // A connection runs one search at a time.
+      CompletableFuture<Void> search = CompletableFuture.completedFuture(null);
+      for (ProduceBatch batch : invalidBatches) {
+        search = search.thenComposeAsync(_ -> batch.eraseKeys(erasures), eventLoop);
+      }
+      return search.thenComposeAsync(_ -> loadPositions(), eventLoop);
     }
 
     private CompletableFuture<Outcome> loadPositions() {

@@ -8,7 +8,7 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.control.TopicStoreService;
-import io.freshpipe.core.erasure.InvalidRecordEraser;
+import io.freshpipe.server.kafka.InvalidRecordSearch;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.LaterChanges;
@@ -264,10 +264,6 @@ final class NodeReaderHost implements ReaderHost {
     }
   }
 
-  /**
-   * A batch searches only what was stored before its last erasure, so this searches the records
-   * that were then still in the topic. A restore gives its erasures ids after all earlier records.
-   */
   private CompletableFuture<List<RejectedRecord>> eraseKeys(List<QueuedRecord> records) {
     Erasures erasures =
         Objects.requireNonNull(services.backend().getMetadata()).catalog().getErasures();
@@ -275,17 +271,11 @@ final class NodeReaderHost implements ReaderHost {
       return CompletableFuture.failedFuture(
           new IllegalStateException("the cluster has yet to read the object store's erasures"));
     }
-    List<RejectedRecord> rejected = records.stream().map(this::createRejectedRecord).toList();
-    if (erasures.entries().isEmpty()
-        || records.stream().allMatch(record -> record.timestamp() > erasures.lastId())) {
-      return CompletableFuture.completedFuture(rejected);
-    }
-    InvalidRecordEraser eraser =
-        new InvalidRecordEraser(erasures, getCurrentStream(), Long.MAX_VALUE);
-    // The search of a large value takes seconds, in which the reader must write valid records.
-    return CompletableFuture.supplyAsync(
-        () -> rejected.stream().map(eraser::eraseWholeRecord).toList(),
-        task -> Thread.ofPlatform().name("topic-erasure").daemon().start(task));
+    return InvalidRecordSearch.eraseKeys(
+        erasures,
+        getCurrentStream(),
+        records.stream().map(this::createRejectedRecord).toList(),
+        records.stream().mapToLong(QueuedRecord::timestamp).min().orElse(Long.MAX_VALUE));
   }
 
   private RejectedRecord createRejectedRecord(QueuedRecord record) {

@@ -25,6 +25,7 @@ import io.freshpipe.server.format.ValueDecoder;
 import io.freshpipe.server.http.RequestMemory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
@@ -238,6 +239,12 @@ final class FakeBackend implements KafkaBackend {
 
   synchronized long countDistinctRejectedValues() {
     return rejectedValues.size();
+  }
+
+  synchronized List<String> listRejectedValues() {
+    return rejectedValues.stream()
+        .map(value -> StandardCharsets.UTF_8.decode(value.duplicate()).toString())
+        .toList();
   }
 
   synchronized int getRejectedCount() {

@@ -25,6 +25,11 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.compress.Compression;
+import io.freshpipe.protocol.catalog.Erasures;
+import io.freshpipe.protocol.catalog.Erasure;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -54,6 +59,28 @@ class ProduceHandlerTest {
     assertThat(writeBatches(batches)).containsOnly(Errors.NONE);
     assertThat(backend.getStoredIds()).containsExactly("a", "b", "d");
     assertThat(backend.getRejectedCount()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 1000, 1001})
+  void searchesAnInvalidRecordUnlessItsTimestampIsAfterTheErasure(long timestamp) {
+    byte[] key = "erased-card".getBytes(UTF_8);
+    Erasure erasure =
+        new Erasure(0, "card", 1, Erasure.hashKey(1, key, 0, key.length), key.length, 1000, 2);
+    backend.setCatalog(
+        backend.getMetadata().catalog().withErasures(Erasures.NONE.addErasures(List.of(erasure), 0)));
+    String value = "{\"card_id\":\"c\",\"before\":{\"card_id\":\"%s\"}}";
+    MemoryRecords batch =
+        MemoryRecords.withRecords(
+            Compression.NONE,
+            new SimpleRecord(2000, createEvent("a").getBytes(UTF_8)),
+            new SimpleRecord(timestamp, value.formatted("erased-card").getBytes(UTF_8)));
+
+    assertThat(writeBatches(batch)).containsOnly(Errors.NONE);
+
+    assertThat(backend.getStoredIds()).containsExactly("a");
+    assertThat(backend.listRejectedValues())
+        .containsExactly(value.formatted(timestamp > 1000 ? "erased-card" : "***********"));
   }
 
   @Test
