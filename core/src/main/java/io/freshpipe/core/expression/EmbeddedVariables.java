@@ -75,8 +75,7 @@ public final class EmbeddedVariables {
                 analyzeExpression(listArguments(function).getFirst())
                     .map(inner -> new Embedding(inner.start(), inner.end(), true));
             case "trim", "ltrim", "rtrim" -> analyzeTrim(listArguments(function));
-            case "substring", "substr" ->
-                analyzeTruncation(listArguments(function).getFirst());
+            case "substring", "substr" -> analyzeTruncation(listArguments(function).getFirst());
             default -> analyzeSelection(function);
           };
       default -> analyzeSelection(expression);

@@ -161,6 +161,7 @@ public final class PartitionHistory {
     sealedOffset = context.sealedOffset();
     segments.setTimeMillis(context.logTimeMillis());
     segments.setCatalogCurrent(context.isCatalogCurrent());
+    segments.updateAcceptedLosses(context.catalog().getErasures());
     segments
         .getDirectory()
         .setEraser(

@@ -84,14 +84,17 @@ public final class SegmentDownloads {
   private void checkObject(StoredObject object) {
     OffsetRange offsets = new OffsetRange(object.firstOffset() - 1, object.lastOffset());
     boolean hasLocalRecords = false;
-    boolean hasOutdatedStub = false;
+    boolean hasOutdatedSegment = false;
     for (SegmentRange range : segments.refreshCoverage().findRanges(offsets)) {
       if (target.isLeader() && range.getSegment().isUploadDue()) {
         return;
       }
       StoredObject stubObject = range.getSegment().findObject();
       hasLocalRecords |= stubObject == null;
-      hasOutdatedStub |= stubObject != null && !target.manifest().containsObject(stubObject);
+      hasOutdatedSegment |=
+          stubObject == null
+              ? !target.isLeader() && segments.precedesAcceptedLoss(range.getSegment())
+              : !target.manifest().containsObject(stubObject);
     }
     boolean isUrgent = urgentFetcher.hasFailedGap(offsets);
     boolean isEvictable =
@@ -100,7 +103,7 @@ public final class SegmentDownloads {
             && (!hasLocalRecords || object.lastOffset() <= target.maxEvictedOffset().getAsLong());
     if (isEvictable && hasLocalRecords) {
       startDownload(object, DownloadTask.Mode.EVICTION, isUrgent);
-    } else if (isUrgent || hasOutdatedStub || backgroundFetcher.hasFailedGap(offsets)) {
+    } else if (isUrgent || hasOutdatedSegment || backgroundFetcher.hasFailedGap(offsets)) {
       startDownload(
           object, isEvictable ? DownloadTask.Mode.STUB : DownloadTask.Mode.WHOLE_COPY, isUrgent);
     }

@@ -136,6 +136,7 @@ final class SegmentMaintenance {
     rewriteSearch.restrictInputs(
         segment ->
             (segments.isCatalogCurrent() || !rules.hasExpiredRecords(segment))
+                && (uploadsRewrites || !segments.precedesAcceptedLoss(segment))
                 && (!segment.isStub()
                     || (rewritesStubs
                         && (!damagedObjects.containsObject(segment.findObject())

@@ -1,5 +1,7 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.core.objects.AcceptedLosses;
+import io.freshpipe.protocol.catalog.Erasures;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,6 +33,8 @@ final class SegmentSet {
   private long changeCount;
   private long timeMillis;
   private boolean isCatalogCurrent;
+  private long purgedErasureId;
+  private long acceptedLossId;
 
   SegmentSet(SegmentDirectory directory) {
     this.directory = directory;
@@ -55,6 +59,21 @@ final class SegmentSet {
 
   void setCatalogCurrent(boolean isCurrent) {
     isCatalogCurrent = isCurrent;
+  }
+
+  void updateAcceptedLosses(Erasures erasures) {
+    if (purgedErasureId != erasures.progress().purgedId()) {
+      purgedErasureId = erasures.progress().purgedId();
+      acceptedLossId = AcceptedLosses.findLastPurgedId(erasures);
+    }
+  }
+
+  /**
+   * Returns whether {@code segment} is from an old disk that missed the batch of an accepted loss.
+   * It can have records that no other replica has, so a follower replaces it by the stored object.
+   */
+  boolean precedesAcceptedLoss(Segment segment) {
+    return segment.getSummary().erasureId() < acceptedLossId;
   }
 
   void setTimeMillis(long logTimeMillis) {

@@ -60,6 +60,16 @@ public final class AcceptedLosses {
     return findErasure(erasures, object.formatKey(partition)).isPresent();
   }
 
+  /** Returns the id of the last accepted loss whose batch is complete, or 0. */
+  public static long findLastPurgedId(Erasures erasures) {
+    return erasures.entries().stream()
+        .filter(erasure -> erasure.entity().equals(ENTITY))
+        .mapToLong(Erasure::id)
+        .filter(id -> id <= erasures.progress().purgedId())
+        .max()
+        .orElse(0);
+  }
+
   public static Optional<Erasure> findErasure(Erasures erasures, String objectKey) {
     byte[] key = objectKey.getBytes(StandardCharsets.UTF_8);
     return erasures.findErasures(key, 0, key.length).stream()

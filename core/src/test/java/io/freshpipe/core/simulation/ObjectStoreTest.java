@@ -15,6 +15,7 @@ import io.freshpipe.core.backup.StoredLog;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.expression.Value;
 import io.freshpipe.core.history.SegmentInspector;
 import io.freshpipe.core.history.StubInspector;
 import io.freshpipe.core.objects.AcceptedLosses;
@@ -23,13 +24,18 @@ import io.freshpipe.core.runtime.MemoryObjectStore;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.ErasureProgress;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.message.ClusterHistory;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -331,6 +337,57 @@ class ObjectStoreTest {
         .allSatisfy(partition -> assertThat(partition.historyRecordCount()).isEqualTo(200));
     fixture.assertTotals(1, 200);
     fixture.assertReplayedTotals(2, 200);
+  }
+
+  @Test
+  void diskFromBeforeAnAcceptedLossAgreesWithTheOtherReplicas() {
+    // The replica folds its own history instead of copying a peer's rows.
+    fixture = new StoreFixture(1, 3, StoreFixture.createStorage(false), null, 1_000_000);
+    SimulatedMachine follower = fixture.getMachine(fixture.findLeader().getNodeId() % 3 + 1);
+    // The copy is from before the follower's evictions.
+    follower.getProcess().setWorkersStalled(WorkClass.STORE_TRANSFER, true);
+    fixture.writeEvents(200);
+    fixture.runSeconds(40);
+    SimulatedDisk oldDisk = follower.getDisk().copy();
+    follower.getProcess().setWorkersStalled(WorkClass.STORE_TRANSFER, false);
+    fixture.runSeconds(400);
+    List<String> keys = fixture.store.listSegmentKeys();
+    keys.forEach(fixture.store.objects::deleteObject);
+    for (String key : keys) {
+      fixture.test.runCommand(1, new AdminCommand.Erase(AcceptedLosses.ENTITY, key, true, 1, 3));
+    }
+    fixture.runSeconds(400);
+    Erasures erasures = fixture.test.cluster.getNewestMetadata().catalog().getErasures();
+    assertThat(erasures.progress().purgedId()).isEqualTo(erasures.lastId());
+    fixture.assertTotals(1, 0);
+
+    follower.killProcess();
+    follower.replaceDisk(oldDisk);
+    follower.startProcess();
+    SimulatedProcess process = follower.getProcess();
+    process.setWorkersStalled(WorkClass.STORE_TRANSFER, true);
+    fixture.runSeconds(20);
+    fixture.applyVersion(2);
+    fixture.runSeconds(20);
+    process.setWorkersStalled(WorkClass.STORE_TRANSFER, false);
+    fixture.runSeconds(30);
+
+    byte[] key = StoreFixture.CARDS.getFirst().getBytes(StandardCharsets.UTF_8);
+    List<Response> responses = new ArrayList<>();
+    for (int version : List.of(1, 2)) {
+      Request read = new Request.Read(1, 0, "totals", version, key, 0, false, 0);
+      process.runOnLoop(() -> process.getNode().onClientRequest(read, responses::add));
+    }
+    fixture.runSeconds(1);
+    assertThat(responses).map(ObjectStoreTest::readTotal).containsExactly(0L, 0L);
+    assertThat(process.getNode().collectMetrics().partitions())
+        .allMatch(partition -> partition.historyRecordCount() == 0);
+  }
+
+  private static long readTotal(Response response) {
+    Value value = new Value();
+    value.readTagged(new ByteReader(((Response.Context) response).features()));
+    return value.getLong();
   }
 
   @Test

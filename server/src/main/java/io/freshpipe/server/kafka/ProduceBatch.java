@@ -1,15 +1,15 @@
 package io.freshpipe.server.kafka;
 
 import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.rejected.RejectedFormat;
 import io.freshpipe.protocol.rejected.RejectedRecord;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import io.freshpipe.protocol.catalog.Erasures;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ProduceResponseData.BatchIndexAndErrorMessage;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;

@@ -5,8 +5,11 @@ import static io.freshpipe.server.kafka.TestRequests.createEpochBatch;
 import static io.freshpipe.server.kafka.TestRequests.createEvent;
 import static io.freshpipe.server.kafka.TestRequests.createRequest;
 import static io.freshpipe.server.kafka.TestRequests.createSequencedBatch;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.protocol.catalog.Erasure;
+import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.message.ProducerSequence;
 import java.nio.ByteBuffer;
@@ -19,17 +22,14 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.compress.Compression;
-import io.freshpipe.protocol.catalog.Erasures;
-import io.freshpipe.protocol.catalog.Erasure;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -68,7 +68,10 @@ class ProduceHandlerTest {
     Erasure erasure =
         new Erasure(0, "card", 1, Erasure.hashKey(1, key, 0, key.length), key.length, 1000, 2);
     backend.setCatalog(
-        backend.getMetadata().catalog().withErasures(Erasures.NONE.addErasures(List.of(erasure), 0)));
+        backend
+            .getMetadata()
+            .catalog()
+            .withErasures(Erasures.NONE.addErasures(List.of(erasure), 0)));
     String value = "{\"card_id\":\"c\",\"before\":{\"card_id\":\"%s\"}}";
     MemoryRecords batch =
         MemoryRecords.withRecords(
