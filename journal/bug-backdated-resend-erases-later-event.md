@@ -16,19 +16,22 @@ An independent tester (a model) then lost the same event when its first attempt 
 
 **Cause.** The device's partition stored the resend as an event, not as an alias, and had no later event that exempted it.
 
-**Fix.** Another entity's event that arrived after the erasure with an earlier time no longer adds its id, unless its partition also has a retry with a later time.
-Such an event is erased by its own time. So that a later retry leaves no key, its alias gets the surrogate once the batch is requested (`WriteAppender.selectAliasEraser`).
-
-**Cost.** The collection holds the ids of those events and of the key's retries. While the catalog has erasures, a duplicate costs one hash for each other key.
-
-**What remains.** Only the erased key's partition knows which attempt came first, and the collection combines no two partitions' records. Another entity's partition has equal records in these pairs of histories:
+**A failed fix** added the id of such an event only after a retry with a later time. It was wrong in two histories, since another entity's partition has equal records in each pair:
 
 | its records | one history | the other | result |
 | --- | --- | --- | --- |
-| A backdated event | The resend of a later event | A late event that reached no other key, and is retried with a new time after the batch's collection | The retry counts as a later event. This is new for an event that arrived in the 2 minutes before the batch, and is the price of the fix. |
-| A backdated event, and then a later alias | A later event's backdated resend, and then its unchanged one | A late event and its retry | The batch deletes the later event. |
+| A backdated event | The resend of a later event | A late event that reached no other key, and is retried after the batch's collection | The retry counted for the erased key. |
+| A backdated event, and then a later alias | A later event's backdated resend, and then its unchanged one | A late event and its retry | The batch deleted the later event. |
 
-An exact fix needs a log append time for each collected id, from all partitions, which changes the metadata's and the store's formats. It is not built.
+**Fix.** The id of a backdated record carries that record's log append time (`ErasedEvents.minLogAppendTimes`), and covers only aliases and the records that arrived over 100 ms after it.
+So each partition decides by its own record whether that was the first attempt or a retry, and the collection still combines no two partitions.
+The 100 ms are the margin for leaders' clocks. Within it, the event is kept.
 
-**Tests.** `ErasedResendTest#backdatedResendOfAPartialWriteDoesNotEraseALaterEvent` and `#lateEventThatIsRetriedOnceTheBatchIsRequestedLeavesNoKey`.
-`#lateEventUnderAnotherEntityCoversItsRetryAfterTheBatch` and `#laterEventSurvivesABackdatedResendAndAnUnchangedOne` are expected failures.
+The same rule repairs another case, which the simulator reproduced: the retry of a partial write that arrived over 130 s after the erasure stayed for good.
+
+Until the collection ends, the alias of a late event gets the surrogate by `WriteAppender.selectAliasEraser`.
+
+**Cost.** It needs feature level 4. Before that, a backdated record adds no id, as in 0.3.0. The metadata and the store have one time for each id of an erasure that has such an id.
+The collection holds 24 bytes of fields for each backdated record and each later alias of the key. While the catalog has erasures, a duplicate costs one hash for each other key.
+
+**Tests.** `ErasedResendTest#laterEventSurvivesABackdatedResendAndAnUnchangedOne`, `#lateEventUnderAnotherEntityCoversItsRetryAfterTheBatch`, `#lateEventUnderAnotherEntityAndItsRetryAreErased` and `#backdatedResendOfAPartialWriteDoesNotEraseALaterEvent`.

@@ -107,7 +107,7 @@ final class ErasureImporter {
     for (Erasure erasure : erasures.listErasuresAfter(erasures.progress().batchId())) {
       for (String key : listEventsKeys(erasure)) {
         ErasedEvents events = Objects.requireNonNull(eventsByKey.get(key));
-        imports.add(new ErasedEvents(erasure.id(), events.maxTimeMillis(), events.idHashes()));
+        imports.add(events.withErasureId(erasure.id()));
       }
     }
     return erasures.withResendFilter(erasures.getResendFilter().addEvents(imports));

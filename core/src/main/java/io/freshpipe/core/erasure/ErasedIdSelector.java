@@ -1,5 +1,7 @@
 package io.freshpipe.core.erasure;
 
+import io.freshpipe.core.control.ErasureCommand;
+import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.Erasure;
@@ -8,11 +10,14 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordTimes;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -32,6 +37,7 @@ public final class ErasedIdSelector {
 
   private final Catalog catalog;
   private final long scanTimeMillis;
+  private final boolean allowsMinLogAppendTimes;
   private final List<Erasure> erasures;
   private final Set<String> entities;
   private final Map<String, Long> minBatchIdsByEntity = new TreeMap<>();
@@ -39,31 +45,44 @@ public final class ErasedIdSelector {
   private byte[] key = new byte[0];
   private List<Erasure> keyErasures = List.of();
 
+  /**
+   * A record of one attempt to write an event, whose copies have times up to {@code maxCopyTime}.
+   */
+  private record Attempt(long idHash, long logAppendTime, long maxCopyTime) {}
+
   private static final class Candidates {
     final LongStream.Builder selectedIds = LongStream.builder();
     final LongStream.Builder closedWindowIds = LongStream.builder();
     final Set<Long> laterAliasIds = new HashSet<>();
-    // An alias that arrived after the erasure with an earlier time may be a later event's resend.
-    final Set<Long> backdatedAliasIds = new HashSet<>();
     final LongStream.Builder laterEventIds = LongStream.builder();
-    // So may another entity's event, after a partial write. Its id is selected only after a retry.
-    final Set<Long> backdatedOtherKeyIds = new HashSet<>();
-    final LongStream.Builder retriedOtherKeyIds = LongStream.builder();
+    final List<Attempt> laterAliases = new ArrayList<>();
+    // A backdated record arrived after the erasure with an earlier time. It may be the resend of a
+    // later event, whose first attempt only another partition has.
+    final List<Attempt> backdatedRecords = new ArrayList<>();
+    final Map<Long, List<Attempt>> closedBackdatedRecordsById = new HashMap<>();
     long maxTimeMillis;
 
-    void selectId(long idHash, boolean isBackdated, boolean isAlias, boolean isOwnKey) {
-      if (isBackdated && isAlias) {
-        backdatedAliasIds.add(idHash);
-      } else if (isBackdated && !isOwnKey) {
-        backdatedOtherKeyIds.add(idHash);
-      } else {
-        selectedIds.add(idHash);
+    /** Returns the log append time of each id's first backdated record that can have a resend. */
+    Map<Long, Long> selectBackdatedIds() {
+      for (Attempt alias : laterAliases) {
+        for (Attempt first : closedBackdatedRecordsById.getOrDefault(alias.idHash(), List.of())) {
+          if (Math.abs(alias.logAppendTime() - first.logAppendTime()) <= WINDOW_MILLIS) {
+            backdatedRecords.add(first);
+            maxTimeMillis = Math.max(maxTimeMillis, alias.maxCopyTime());
+          }
+        }
       }
+      Map<Long, Long> times = new HashMap<>();
+      backdatedRecords.forEach(
+          record -> times.merge(record.idHash(), record.logAppendTime(), Math::min));
+      laterEventIds.build().forEach(times::remove);
+      return times;
     }
   }
 
   /** The records must include all with a log append time up to {@code scanTimeMillis}. */
-  public ErasedIdSelector(Catalog catalog, long scanTimeMillis) {
+  public ErasedIdSelector(Catalog catalog, long scanTimeMillis, int featureLevel) {
+    allowsMinLogAppendTimes = featureLevel >= FeatureLevels.FOURTH;
     this.catalog = catalog;
     this.scanTimeMillis = scanTimeMillis;
     catalog.streams().stream()
@@ -173,51 +192,54 @@ public final class ErasedIdSelector {
     long maxCopyTime = RecordTimes.computeMaxCopyTime(record.getTimeMillis());
     long windowEnd = startsResendWindow ? logAppendTime + WINDOW_MILLIS : 0;
     long time = Math.min(record.getTimeMillis(), logAppendTime);
-    boolean isBackdated = logAppendTime > erasureTime;
+    Attempt attempt = new Attempt(idHash, logAppendTime, maxCopyTime);
+    boolean mayBeResend = logAppendTime > erasureTime && (record.isAlias() || !isOwnKey);
     if (time > erasureTime) {
       if (!record.isAlias() && time <= erasureTime + WINDOW_MILLIS) {
         candidates.laterEventIds.add(idHash);
       }
       if (record.isAlias() && !isOwnKey) {
-        candidates.retriedOtherKeyIds.add(idHash);
+        candidates.laterAliases.add(attempt);
       }
       // A rekey stores covered events under any key, and copies aliases with new log append times.
       if (record.isAlias() && logAppendTime <= Math.max(erasureTime, rekeyedTime) + WINDOW_MILLIS) {
         candidates.laterAliasIds.add(idHash);
         candidates.maxTimeMillis = Math.max(candidates.maxTimeMillis, maxCopyTime);
       }
-    } else if (windowEnd > scanTimeMillis) {
-      candidates.selectId(idHash, isBackdated, record.isAlias(), isOwnKey);
+    } else if (windowEnd > scanTimeMillis || maxCopyTime > erasureTime) {
+      if (mayBeResend) {
+        candidates.backdatedRecords.add(attempt);
+      } else {
+        candidates.selectedIds.add(idHash);
+      }
+      long maxRetryTime = windowEnd > scanTimeMillis ? windowEnd + MAX_RETRY_LEAD_MILLIS : 0;
       candidates.maxTimeMillis =
-          Math.max(
-              candidates.maxTimeMillis, Math.max(maxCopyTime, windowEnd + MAX_RETRY_LEAD_MILLIS));
-    } else if (maxCopyTime > erasureTime) {
-      candidates.selectId(idHash, isBackdated, record.isAlias(), isOwnKey);
-      candidates.maxTimeMillis = Math.max(candidates.maxTimeMillis, maxCopyTime);
+          Math.max(candidates.maxTimeMillis, Math.max(maxCopyTime, maxRetryTime));
+    } else if (windowEnd > erasureTime && mayBeResend) {
+      candidates
+          .closedBackdatedRecordsById
+          .computeIfAbsent(idHash, _ -> new ArrayList<>(1))
+          .add(attempt);
     } else if (windowEnd > erasureTime) {
       candidates.closedWindowIds.add(idHash);
     }
   }
 
-  private static ErasedEvents createEvents(long erasureId, Candidates candidates) {
-    candidates.laterEventIds.build().forEach(candidates.backdatedAliasIds::remove);
-    candidates.backdatedAliasIds.removeAll(candidates.backdatedOtherKeyIds);
-    candidates.backdatedAliasIds.forEach(candidates.selectedIds::add);
-    candidates
-        .retriedOtherKeyIds
-        .build()
-        .filter(candidates.backdatedOtherKeyIds::contains)
-        .forEach(candidates.selectedIds::add);
-    return new ErasedEvents(
-        erasureId,
-        candidates.maxTimeMillis,
-        LongStream.concat(
-                candidates.selectedIds.build(),
-                candidates.closedWindowIds.build().filter(candidates.laterAliasIds::contains))
-            .sorted()
-            .distinct()
-            .boxed()
-            .toList());
+  private ErasedEvents createEvents(long erasureId, Candidates candidates) {
+    SortedMap<Long, Long> minLogAppendTimes = new TreeMap<>();
+    if (allowsMinLogAppendTimes) {
+      // The margin keeps an earlier attempt whose leader's clock is ahead.
+      candidates
+          .selectBackdatedIds()
+          .forEach(
+              (idHash, time) ->
+                  minLogAppendTimes.put(idHash, time + ErasureCommand.TIME_MARGIN_MILLIS));
+    }
+    LongStream.concat(
+            candidates.selectedIds.build(),
+            candidates.closedWindowIds.build().filter(candidates.laterAliasIds::contains))
+        .forEach(idHash -> minLogAppendTimes.put(idHash, 0L));
+    return new ErasedEvents(erasureId, candidates.maxTimeMillis, minLogAppendTimes);
   }
 
   /** The batch that follows an added key repeats the earlier erasures of its entity. */

@@ -88,7 +88,8 @@ public final class ErasedRetries {
         erasure.hashEventId(
             stream.name(), record.getArray(), record.getEventIdStart(), record.getEventIdLength());
     long maxTime = RecordTimes.computeMaxCopyTime(record.getTimeMillis());
-    ErasedEvents retry = new ErasedEvents(erasure.id(), maxTime, List.of(idHash), maxTime);
+    ErasedEvents retry =
+        new ErasedEvents(erasure.id(), maxTime, List.of(idHash), maxTime, List.of());
     if (retries.size() < MAX_RETRY_COUNT
         && catalog.getErasures().getResendFilter().lacksRetry(retry)) {
       retries.add(retry);

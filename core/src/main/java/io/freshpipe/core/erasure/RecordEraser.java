@@ -111,7 +111,6 @@ public record RecordEraser(Catalog catalog, long maxId, long batchId) {
     if (stream == null || entityId == RejectedFormat.ENTITY_ID) {
       return record;
     }
-    long time = Math.min(record.getTimeMillis(), logAppendTime);
     StreamSchema.KeyBinding recordBinding = stream.findKey(entityId);
     // Several entities can share a field, which gets the surrogate of the earliest erasure.
     Map<Integer, Erasure> erasuresByField = new TreeMap<>();
@@ -122,7 +121,10 @@ public record RecordEraser(Catalog catalog, long maxId, long batchId) {
       boolean isRecordKey =
           recordBinding != null && binding.fieldIndex() == recordBinding.fieldIndex();
       ByteBuffer value = isRecordKey ? key : findKeyField(stream, binding.fieldIndex(), record);
-      Erasure erasure = value == null ? null : findErasure(stream, binding, value, eventId, time);
+      Erasure erasure =
+          value == null
+              ? null
+              : findErasure(stream, binding, value, eventId, record, logAppendTime);
       if (erasure == null) {
         continue;
       }
@@ -199,7 +201,9 @@ public record RecordEraser(Catalog catalog, long maxId, long batchId) {
       StreamSchema.KeyBinding binding,
       ByteBuffer key,
       ByteBuffer eventId,
-      long time) {
+      FieldValues record,
+      long logAppendTime) {
+    long time = Math.min(record.getTimeMillis(), logAppendTime);
     Erasure earliest = null;
     for (Erasure erasure :
         catalog
@@ -208,24 +212,30 @@ public record RecordEraser(Catalog catalog, long maxId, long batchId) {
       if (erasure.id() <= maxId
           && erasure.entity().equals(binding.entity())
           && (earliest == null || erasure.id() < earliest.id())
-          && (time <= erasure.timeMillis() || isErasedResend(erasure, stream, eventId, time))) {
+          && (time <= erasure.timeMillis()
+              || isErasedResend(erasure, stream, eventId, record, logAppendTime))) {
         earliest = erasure;
       }
     }
     return earliest;
   }
 
-  /** {@code time} is the lower of the record's event time and log append time. */
+  /** An alias is never an event's first attempt, so its id covers it whenever it arrived. */
   public boolean isErasedResend(
-      Erasure erasure, StreamSchema stream, ByteBuffer eventId, long time) {
+      Erasure erasure,
+      StreamSchema stream,
+      ByteBuffer eventId,
+      FieldValues record,
+      long logAppendTime) {
     ErasedEvents events = catalog.getErasures().getResendFilter().findEvents(erasure.id());
     return events != null
-        && time <= events.maxTimeMillis()
-        && events.containsId(
+        && Math.min(record.getTimeMillis(), logAppendTime) <= events.maxTimeMillis()
+        && events.coversRecord(
             erasure.hashEventId(
                 stream.name(),
                 eventId.array(),
                 eventId.arrayOffset() + eventId.position(),
-                eventId.remaining()));
+                eventId.remaining()),
+            record.isAlias() ? Long.MAX_VALUE : logAppendTime);
   }
 }

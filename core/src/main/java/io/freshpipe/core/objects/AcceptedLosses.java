@@ -63,7 +63,7 @@ public final class AcceptedLosses {
   /** Returns the id of the last accepted loss whose batch is complete, or 0. */
   public static long findLastPurgedId(Erasures erasures) {
     return erasures.entries().stream()
-        .filter(erasure -> erasure.entity().equals(ENTITY))
+        .filter(each -> each.entity().equals(ENTITY))
         .mapToLong(Erasure::id)
         .filter(id -> id <= erasures.progress().purgedId())
         .max()

@@ -119,6 +119,7 @@ public final class StoredErasures {
               writer.writeVarLong(events.maxTimeMillis());
               writer.writeVarLong(events.idHashes().size());
               events.idHashes().forEach(writer::writeLong);
+              events.minLogAppendTimes().forEach(writer::writeVarLong);
             });
     long contentsHash = Erasure.hashKey(0, contents, 0, contents.length);
     store.writeObject(
@@ -143,7 +144,11 @@ public final class StoredErasures {
     for (int count = reader.readVarInt(); count > 0; count--) {
       idHashes.add(reader.readLong());
     }
-    return new ErasedEvents(0, maxTimeMillis, List.copyOf(idHashes));
+    List<Long> minLogAppendTimes = new ArrayList<>();
+    while (reader.hasRemaining()) {
+      minLogAppendTimes.add(reader.readVarLong());
+    }
+    return new ErasedEvents(0, maxTimeMillis, idHashes, 0, minLogAppendTimes);
   }
 
   public static String formatKey(Erasure erasure) {

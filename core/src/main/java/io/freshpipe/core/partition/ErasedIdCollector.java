@@ -137,7 +137,8 @@ public final class ErasedIdCollector {
   }
 
   private void startScan() {
-    ErasedIdSelector selector = new ErasedIdSelector(host.getCatalog(), startTimeMillis);
+    ErasedIdSelector selector =
+        new ErasedIdSelector(host.getCatalog(), startTimeMillis, host.getFeatureLevel());
     PartitionHistory history = log.getHistory();
     long sealedOffset = log.getSealedMark().getOffset();
     long afterOffset =

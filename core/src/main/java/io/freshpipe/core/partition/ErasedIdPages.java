@@ -37,9 +37,8 @@ final class ErasedIdPages {
     List<ErasedEvents> page = new ArrayList<>();
     int remainingCount = MAX_PAGE_ID_COUNT;
     for (ErasedEvents erased : missing) {
-      List<Long> idHashes = erased.idHashes().stream().limit(remainingCount).toList();
-      remainingCount -= idHashes.size();
-      page.add(new ErasedEvents(erased.erasureId(), erased.maxTimeMillis(), idHashes));
+      page.add(erased.limitIds(remainingCount));
+      remainingCount -= page.getLast().idHashes().size();
     }
     boolean isLast =
         featureLevel < FeatureLevels.FOURTH

@@ -129,7 +129,11 @@ public final class ErasedRowFolder {
   private static long computeResendVersion(Catalog catalog) {
     return catalog.getErasures().getResendFilter().entries().reversed().stream()
         .takeWhile(events -> events.erasureId() > catalog.getErasureProgress().rebuiltId())
-        .mapToLong(events -> events.idHashes().size() + events.maxTimeMillis())
+        .mapToLong(
+            events ->
+                events.idHashes().size()
+                    + events.maxTimeMillis()
+                    + events.minLogAppendTimes().hashCode())
         .sum();
   }
 

@@ -143,10 +143,12 @@ final class ErasedRowTask implements SlicedTask<byte[]> {
                   cursor.getArray(), cursor.getEventIdStart(), cursor.getEventIdLength());
           default -> throw new IllegalArgumentException(record.getClass() + " has no event id");
         };
-    long time = Math.min(record.getTimeMillis(), record.getLogAppendTimeMillis());
     RecordEraser eraser = RecordEraser.forAllErasures(catalog);
     return getResentErasures().stream()
-        .anyMatch(erasure -> eraser.isErasedResend(erasure, stream, eventId, time));
+        .anyMatch(
+            erasure ->
+                eraser.isErasedResend(
+                    erasure, stream, eventId, record, record.getLogAppendTimeMillis()));
   }
 
   private void foldUpdates() {

@@ -30,6 +30,27 @@ class ErasedIdPagesTest {
   }
 
   @Test
+  void pagesKeepEachIdsLowestLogAppendTime() {
+    List<Long> idHashes = LongStream.range(0, 150_000).boxed().toList();
+    ErasedEvents events = new ErasedEvents(2, 9, idHashes, 0, idHashes);
+    ErasedEvents known =
+        new ErasedEvents(2, 9, List.of(-1L, 5L, 6L, 7L), 0, List.of(4L, 0L, 6L, 8L));
+    ResendFilter filter = new ResendFilter(3, 1, 9, List.of(known));
+    for (int index = 0; index < 2; index++) {
+      filter =
+          filter.addEvents(
+              ErasedIdPages.selectPage(List.of(events), filter, FeatureLevels.FOURTH).events());
+    }
+
+    ErasedEvents merged = filter.findEvents(2);
+    assertThat(merged.idHashes().size()).isEqualTo(150_001);
+    assertThat(merged.minLogAppendTimes().subList(0, 9))
+        .containsExactly(4L, 0L, 1L, 2L, 3L, 4L, 0L, 6L, 7L);
+    assertThat(merged.coversRecord(149_999, 149_999)).isTrue();
+    assertThat(merged.coversRecord(149_999, 149_998)).isFalse();
+  }
+
+  @Test
   void firstPageIsTheLastBelowTheFourthFeatureLevel() {
     ResendFilter filter = new ResendFilter(3, 1, 0, List.of());
     ErasedIdPages.Page page = ErasedIdPages.selectPage(EVENTS, filter, FeatureLevels.FOURTH - 1);

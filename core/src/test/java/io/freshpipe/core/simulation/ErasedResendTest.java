@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A resend of an erased event stays erased, even if its event time is after the erasure. */
 class ErasedResendTest {
@@ -359,29 +358,28 @@ class ErasedResendTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value =
-          "The merchant's records equal those of an erased event that arrived late, and a retry",
-      withExceptions = InvariantViolation.class)
-  void laterEventSurvivesABackdatedResendAndAnUnchangedOne() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 135})
+  void laterEventSurvivesABackdatedResendAndAnUnchangedOne(int batchDelaySeconds) {
     try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
       writeEvent(cluster, writeLaterEventAndBackdatedResend(cluster, 0));
+      cluster.runSeconds(batchDelaySeconds);
 
       cluster.eraseKey("card", "unknown", true);
       cluster.waitUntilComplete();
 
-      if (cluster.readFeature("cards", CARD, "total").equals(0L)) {
-        throw new InvariantViolation("erasure", "the batch deleted the later event");
-      }
+      assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(10L);
     }
   }
 
-  @Test
-  void lateEventUnderAnotherEntityAndItsRetryAreErased() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 135", "135, 135"})
+  void lateEventUnderAnotherEntityAndItsRetryAreErased(
+      int arrivalDelaySeconds, int batchDelaySeconds) throws IOException {
     try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
-      writeLateEventUnderMerchant(cluster);
+      writeLateEventUnderMerchant(cluster, arrivalDelaySeconds);
       writeEvent(cluster, createEvent(cluster, "late", 0));
+      cluster.runSeconds(batchDelaySeconds);
 
       cluster.eraseKey("card", "unknown", true);
       cluster.waitUntilComplete();
@@ -392,20 +390,16 @@ class ErasedResendTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "At the batch, the merchant's record equals the backdated resend of a later event",
-      withExceptions = InvariantViolation.class)
-  void lateEventUnderAnotherEntityCoversItsRetryAfterTheBatch() {
+  void lateEventUnderAnotherEntityCoversItsRetryAfterTheBatch() throws IOException {
     try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
-      writeLateEventUnderMerchant(cluster);
+      writeLateEventUnderMerchant(cluster, 0);
       cluster.eraseKey("card", "unknown", true);
       cluster.waitUntilComplete();
 
       writeEvent(cluster, createEvent(cluster, "late", 0));
 
-      if (cluster.readFeature("cards", CARD, "total").equals(10L)) {
-        throw new InvariantViolation("erasure", "the retry counts as a later event");
-      }
+      assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(0L);
+      assertThat(cluster.findCopies(CARD)).isEmpty();
     }
   }
 
@@ -434,10 +428,11 @@ class ErasedResendTest {
     }
   }
 
-  private static void writeLateEventUnderMerchant(ErasureFixture cluster) {
+  private static void writeLateEventUnderMerchant(ErasureFixture cluster, int delaySeconds) {
     cluster.postponeBatches();
     Map<String, Object> lateEvent = createEvent(cluster, "late", 0);
     cluster.eraseKey("card", CARD, false);
+    cluster.runSeconds(delaySeconds);
     writeUnderEntity(cluster, lateEvent, "merchant");
   }
 

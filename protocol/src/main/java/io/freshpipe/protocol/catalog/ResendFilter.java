@@ -60,7 +60,8 @@ public record ResendFilter(
   public boolean lacksFirstId(ErasedEvents events) {
     ErasedEvents known = findEvents(events.erasureId());
     return !events.idHashes().isEmpty()
-        && (known == null || !known.containsId(events.idHashes().get(0)));
+        && (known == null
+            || !known.coversRecord(events.idHashes().get(0), events.getMinLogAppendTime(0)));
   }
 
   /**
@@ -85,16 +86,11 @@ public record ResendFilter(
       if (known == null) {
         missing.add(erased);
       } else if (!known.equals(erased)) {
-        List<Long> idHashes = known.selectMissingIds(erased.idHashes());
-        if (!idHashes.isEmpty()
+        ErasedEvents added = known.selectMissingIds(erased);
+        if (!added.idHashes().isEmpty()
             || erased.maxTimeMillis() > known.maxTimeMillis()
             || erased.maxRetryTimeMillis() > known.maxRetryTimeMillis()) {
-          missing.add(
-              new ErasedEvents(
-                  erased.erasureId(),
-                  erased.maxTimeMillis(),
-                  idHashes,
-                  erased.maxRetryTimeMillis()));
+          missing.add(added);
         }
       }
     }
