@@ -4,6 +4,7 @@ import io.freshpipe.core.restore.RecordedStart;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.core.transport.MetadataStamp;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.LaterChanges;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.MetadataVersions;
@@ -194,6 +195,17 @@ public record ClusterMetadata(
         secondLevelTimeMillis,
         split == null ? null : split.endSplit(),
         storeId);
+  }
+
+  /** Returns whether the first version after the restore of a cold copy is yet to hold the topics. */
+  boolean awaitsTopicHolds() {
+    return featureLevel >= FeatureLevels.FOURTH
+        && history.getCurrentId().precedesRestoreOf(version);
+  }
+
+  /** Returns what a reader of {@code streamName} must wait for after a restore, or null. */
+  public @Nullable LaterChanges findLaterChanges(String streamName) {
+    return awaitsTopicHolds() ? LaterChanges.UNKNOWN : catalog.getLaterChanges().get(streamName);
   }
 
   ClusterMetadata withRestoreEpoch(int restoreEpoch) {

@@ -3,6 +3,7 @@ package io.freshpipe.core.control;
 import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.restore.LogStart;
 import io.freshpipe.core.restore.RecordedStart;
+import io.freshpipe.core.topic.LaterTopics;
 import io.freshpipe.protocol.message.ClusterHistory;
 import java.util.List;
 import java.util.Map;
@@ -44,10 +45,15 @@ final class HistoryRecorder {
 
   /** Returns the delta that must precede all others after a full stop, or null. */
   @Nullable MetadataDelta createOpeningDelta(ClusterMetadata metadata) {
-    return localHistory.isOpen()
-        ? null
-        : MetadataDelta.createHistoryDelta(
+    if (localHistory.isOpen()) {
+      return null;
+    }
+    MetadataDelta delta =
+        MetadataDelta.createHistoryDelta(
             metadata.version() + 1, addId(metadata, localHistory.isMarkedRestored()), Map.of());
+    return metadata.awaitsTopicHolds()
+        ? delta.withCatalog(metadata, LaterTopics.recordUnknownChanges(metadata.catalog()))
+        : delta;
   }
 
   /** Returns the delta that records the reports, or null. Any loss invalidates all sessions. */

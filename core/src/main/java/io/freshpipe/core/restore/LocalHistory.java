@@ -1,7 +1,6 @@
 package io.freshpipe.core.restore;
 
 import io.freshpipe.protocol.message.HistoryId;
-import io.freshpipe.protocol.message.MetadataVersions;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -69,9 +68,7 @@ public final class LocalHistory {
       isSuperseded = false;
     }
     isOpen |= id.nonce() == nonce;
-    isMarkedRestored =
-        MetadataVersions.getRestoreEpoch(version)
-            != MetadataVersions.getRestoreEpoch(id.metadataVersion());
+    isMarkedRestored = id.precedesRestoreOf(version);
     setRecordedStarts(newRecordedStarts);
   }
 

@@ -72,6 +72,17 @@ public final class LaterTopics {
     return replaceChanges(restored, changesByName);
   }
 
+  /** Holds each topic of a restored cold copy, since any stream may have changed after the copy. */
+  public static Catalog recordUnknownChanges(Catalog restored) {
+    Map<String, LaterChanges> changesByName = new HashMap<>(restored.getLaterChanges());
+    for (StreamSchema stream : restored.streams()) {
+      if (stream.getTopic().hasReader()) {
+        changesByName.merge(stream.name(), LaterChanges.UNKNOWN, LaterChanges::merge);
+      }
+    }
+    return restored.withLaterChanges(changesByName);
+  }
+
   private static boolean hasEnded(TopicKey key, StreamSchema stream) {
     return key.streamId() == stream.id()
         && key.generation() <= stream.getTopic().generation()

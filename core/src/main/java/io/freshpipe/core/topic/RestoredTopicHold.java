@@ -28,7 +28,8 @@ public final class RestoredTopicHold {
         hasIgnoredFields || !later.rejectsUnknownFields(),
         later.retentionMillis(),
         computeStartTime(later, timeMillis),
-        hasTopicChange);
+        hasTopicChange,
+        /* isUnknown= */ false);
   }
 
   /**
@@ -37,6 +38,10 @@ public final class RestoredTopicHold {
    */
   public static @Nullable String findWaitReason(
       LaterChanges changes, StreamSchema stream, long timeMillis) {
+    if (changes.isUnknown()) {
+      return "a cold copy was restored, and records that are read without the stream's later fields, keys and settings lose their values; apply any such change again, then run 'freshpipe accept-loss %s'"
+          .formatted(stream.name());
+    }
     List<String> missingNames = new ArrayList<>(changes.names());
     missingNames.removeAll(listNames(stream));
     String reason;

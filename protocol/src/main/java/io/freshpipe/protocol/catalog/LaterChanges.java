@@ -12,13 +12,18 @@ import java.util.stream.Stream;
  * @param hasTopicChange whether a topic was added, replaced or removed. The catalogs have no
  *     offsets, so the restored cluster cannot verify that it reads every record that its source
  *     read.
+ * @param isUnknown whether a cold copy was restored, which has no later catalogs
  */
 public record LaterChanges(
     List<String> names,
     boolean ignoresUnknownFields,
     long retentionMillis,
     long minEventTime,
-    boolean hasTopicChange) {
+    boolean hasTopicChange,
+    boolean isUnknown) {
+  public static final LaterChanges UNKNOWN =
+      new LaterChanges(List.of(), false, 0, Long.MAX_VALUE, false, /* isUnknown= */ true);
+
   /**
    * The entry in {@link StreamSchema#sources} for {@code hasTopicChange}. Nothing reports for it,
    * so the views are stale with any topic or none. The name is valid in {@code retired_sources},
@@ -37,6 +42,7 @@ public record LaterChanges(
         ignoresUnknownFields || other.ignoresUnknownFields,
         Math.max(retentionMillis, other.retentionMillis),
         Math.min(minEventTime, other.minEventTime),
-        hasTopicChange || other.hasTopicChange);
+        hasTopicChange || other.hasTopicChange,
+        isUnknown || other.isUnknown);
   }
 }

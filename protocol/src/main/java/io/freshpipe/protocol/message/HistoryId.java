@@ -22,6 +22,12 @@ public record HistoryId(long metadataVersion, long nonce) {
     writer.writeLong(nonce);
   }
 
+  /** Returns whether {@code restore} has marked the data with {@code version} since this id. */
+  public boolean precedesRestoreOf(long version) {
+    return MetadataVersions.getRestoreEpoch(version)
+        != MetadataVersions.getRestoreEpoch(metadataVersion);
+  }
+
   /** Returns whether the id was added after {@code version}, whatever their restore epochs. */
   public boolean followsVersion(long version) {
     return MetadataVersions.getSequence(metadataVersion) > MetadataVersions.getSequence(version);

@@ -1,0 +1,91 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.topic.RestoredTopicHold;
+import io.freshpipe.protocol.catalog.LaterChanges;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A cold copy cannot know the changes that its stream with a topic got later. */
+class ColdCopyTopicTest {
+  private static final String PIPELINE =
+      """
+      streams:
+        logins: {retention: 1d, fields: {card: string}, keys: {card: card}, topic: {cluster: main, name: a}}
+        refunds: {retention: 1d, fields: {card: string}, keys: {card: card}}
+      """;
+
+  @AutoClose private final RestoreFixture fixture = new RestoreFixture(3, 0, 1);
+  private final DirectedCluster test = fixture.test;
+  private RestoreFixture.Backup backup;
+
+  @BeforeEach
+  void takeBackup() {
+    test.applyPipeline(1, PIPELINE);
+    backup = fixture.takeBackup();
+  }
+
+  @Test
+  void restartHoldsNoTopic() {
+    startNodes(fixture.listNodeIds());
+
+    assertThat(findWaitReason("logins")).isNull();
+  }
+
+  @Test
+  void restoreHoldsTheTopicUntilTheLossIsAccepted() throws IOException {
+    restoreBackup();
+    startNodes(fixture.listNodeIds());
+    assertThat(findWaitReason("logins")).contains("accept-loss logins");
+    assertThat(findWaitReason("refunds")).isNull();
+
+    test.applyPipeline(1, "streams: {logins: {fields: {fee: long}}}");
+    restartNodes();
+    assertThat(findWaitReason("logins")).contains("accept-loss logins");
+
+    assertThat(test.runCommand(1, new AdminCommand.AcceptRestoreLoss("logins")).status())
+        .isEqualTo(AdminResult.Status.OK);
+    restartNodes();
+    assertThat(findWaitReason("logins")).isNull();
+  }
+
+  @Test
+  void restoredNodeHoldsTheTopicBeforeItHearsFromAMetadataLeader() throws IOException {
+    restoreBackup();
+    startNodes(List.of(1));
+
+    assertThat(findWaitReason("logins")).contains("cold copy");
+  }
+
+  private void restoreBackup() throws IOException {
+    fixture.restoreDisks(backup, fixture.listNodeIds());
+    fixture.markRestored(fixture.listNodeIds(), 1);
+  }
+
+  private void startNodes(List<Integer> nodeIds) {
+    fixture.startNodes(nodeIds);
+    test.timeline.runFor(5 * SECOND);
+  }
+
+  private void restartNodes() {
+    fixture.stopNodes(fixture.listNodeIds());
+    startNodes(fixture.listNodeIds());
+  }
+
+  private String findWaitReason(String streamName) {
+    ClusterMetadata metadata = test.cluster.findProcess(1).getNode().getMetadata();
+    LaterChanges changes = metadata.findLaterChanges(streamName);
+    return changes == null
+        ? null
+        : RestoredTopicHold.findWaitReason(
+            changes, metadata.catalog().findStream(streamName), test.timeline.getWallMillis());
+  }
+}

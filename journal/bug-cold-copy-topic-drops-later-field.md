@@ -1,0 +1,16 @@
+# After the restore of a cold copy, a topic was read without a later field
+
+**Found by** an independent tester (a model). A stream got a field after a cold copy. The restored nodes read its topic as they started, before any `apply` was possible, so a `FRESH` answer had 0 of 50 values. A resend was a `DUPLICATE`. 0.3.0 does the same.
+
+**Cause.** Only a restore from an object store recorded [later changes](bug-restored-later-topic-is-not-held.md). A cold copy has no later catalog, and was treated as if nothing had changed.
+
+**Fix.** The metadata version that opens the history after a marked restore records an unknown change for each stream that reads a topic. Its readers wait until `accept-loss`.
+A node that lacks that version waits too. An `apply` does not end the wait, since it may be the first of several.
+
+**Cost.** Each cold restore needs one `accept-loss` for each stream with a topic. `LaterChanges` has a new component, which is written from feature level 4: in a mixed cluster, a leader of 0.3.0 would lack the entry, and could never remove it from its peers.
+
+**Not changed.** The tester's script also repeats a `start: latest` on a stream that has no topic in the copy, and expects the skipped records or a stale view.
+The restored cluster cannot tell that `apply` from a first one, so it starts at the topic's end, as the setting says. Those records are among the events that a restore loses, and the manual now says to backfill them.
+Making every stream stale after a cold restore would stop clusters that use no topic.
+
+**Test.** `ColdCopyTopicTest`.
