@@ -197,7 +197,9 @@ public record ClusterMetadata(
         storeId);
   }
 
-  /** Returns whether the first version after the restore of a cold copy is yet to hold the topics. */
+  /**
+   * Returns whether the first version after the restore of a cold copy is yet to hold the topics.
+   */
   boolean awaitsTopicHolds() {
     return featureLevel >= FeatureLevels.FOURTH
         && history.getCurrentId().precedesRestoreOf(version);

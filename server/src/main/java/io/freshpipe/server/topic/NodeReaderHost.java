@@ -224,10 +224,7 @@ final class NodeReaderHost implements ReaderHost {
 
   @Override
   public @Nullable LaterChanges findLaterChanges() {
-    return Objects.requireNonNull(services.backend().getMetadata())
-        .catalog()
-        .getLaterChanges()
-        .get(stream.name());
+    return Objects.requireNonNull(services.backend().getMetadata()).findLaterChanges(stream.name());
   }
 
   /** Returns the stream in the node's catalog, or null unless it still reads this topic. */
