@@ -76,6 +76,18 @@ public final class ApiClient implements AutoCloseable {
         .toList();
   }
 
+  /** Returns the metrics' lines that change while the node copies history or builds views. */
+  public List<String> readRecoveryProgress() {
+    return getText("/metrics")
+        .lines()
+        .filter(
+            line ->
+                line.startsWith("freshpipe_replay_done_records")
+                    || line.startsWith("freshpipe_history_missing_offsets"))
+        .sorted()
+        .toList();
+  }
+
   JsonNode getJson(String path) {
     return callRoute("GET", path, new byte[0]);
   }

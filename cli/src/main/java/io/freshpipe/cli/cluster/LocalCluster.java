@@ -1,5 +1,7 @@
 package io.freshpipe.cli.cluster;
 
+import java.util.function.BooleanSupplier;
+import java.util.function.BiConsumer;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.admin.ApiClient;
 import io.freshpipe.cli.cluster.ClusterDirectory.Manifest;
@@ -200,12 +202,12 @@ public final class LocalCluster {
       }
       // A drained node reports that it is not ready, and only its peers may know that it is
       // drained.
-      int readyNodeId = waitForEndpoint(processes, processes.keySet(), "/readyz", START_TIMEOUT);
+      int readyNodeId = waitForRecovery(processes, processes.keySet());
       try (ApiClient api = new ApiClient(getNode(readyNodeId).httpUrl(), readAdminCredentials())) {
         api.findLeavingNodeIds().forEach(processes::remove);
       }
       for (int nodeId : processes.keySet()) {
-        waitForEndpoint(processes, Set.of(nodeId), "/readyz", START_TIMEOUT);
+        waitForRecovery(processes, Set.of(nodeId));
       }
     } catch (IOException | RuntimeException exception) {
       killProcesses(spawnedProcesses);
@@ -317,12 +319,45 @@ public final class LocalCluster {
     return process.toHandle();
   }
 
+  /** A restore's duration depends on its size, so only the time without progress is limited. */
+  private int waitForRecovery(Map<Integer, ProcessHandle> processes, Set<Integer> nodeIds)
+      throws IOException {
+    List<LocalNode> nodes = getNodes();
+    Credentials credentials = readAdminCredentials();
+    return waitForEndpoint(
+        processes,
+        nodeIds,
+        "/readyz",
+        START_TIMEOUT,
+        (condition, timeout) ->
+            NodeProcesses.waitWhileProgressing(
+                condition,
+                timeout,
+                () -> nodes.stream().map(node -> readProgress(node, credentials)).toList()));
+  }
+
+  private static List<String> readProgress(LocalNode node, Credentials credentials) {
+    try (ApiClient api = new ApiClient(node.httpUrl(), credentials)) {
+      return api.readRecoveryProgress();
+    } catch (CommandException _) {
+      // A node that does not answer shows no progress.
+      return List.of();
+    }
+  }
+
+  private int waitForEndpoint(
+      Map<Integer, ProcessHandle> processes, Set<Integer> nodeIds, String path, Duration timeout)
+      throws IOException {
+    return waitForEndpoint(processes, nodeIds, path, timeout, NodeProcesses::waitUntil);
+  }
+
   /**
    * Waits until one of {@code nodeIds} answers {@code path} with status 200, and returns its id.
    * Fails as soon as one of {@code processes} exits.
    */
   private int waitForEndpoint(
-      Map<Integer, ProcessHandle> processes, Set<Integer> nodeIds, String path, Duration timeout)
+      Map<Integer, ProcessHandle> processes, Set<Integer> nodeIds, String path, Duration timeout,
+      BiConsumer<BooleanSupplier, Duration> waiter)
       throws IOException {
     SSLContext tlsContext =
         getOptions().tls()
@@ -331,7 +366,7 @@ public final class LocalCluster {
     List<LocalNode> nodes =
         getNodes().stream().filter(node -> nodeIds.contains(node.id())).toList();
     AtomicInteger answeringId = new AtomicInteger();
-    NodeProcesses.waitUntil(
+    waiter.accept(
         () -> {
           nodes.stream()
               .filter(

@@ -1,5 +1,6 @@
 package io.freshpipe.cli.cluster;
 
+import java.util.function.Supplier;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.Main;
 import java.io.File;
@@ -27,6 +28,7 @@ final class NodeProcesses {
   private static final long INITIAL_HEAP_BYTES_PER_CPU = 768L << 20;
   private static final long MAX_HEAP_BYTES = 8L << 30;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final int PROGRESS_SAMPLE_COUNT = 10;
 
   private NodeProcesses() {}
 
@@ -101,6 +103,21 @@ final class NodeProcesses {
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
     return true;
+  }
+
+  /** Like {@link #waitUntil}, but {@code timeout} restarts when {@code progressReader} changes. */
+  static boolean waitWhileProgressing(
+      BooleanSupplier condition, Duration timeout, Supplier<?> progressReader) {
+    Object progress = null;
+    for (int idleCount = 0; idleCount < PROGRESS_SAMPLE_COUNT; ) {
+      if (waitUntil(condition, timeout.dividedBy(PROGRESS_SAMPLE_COUNT))) {
+        return true;
+      }
+      Object newProgress = progressReader.get();
+      idleCount = Objects.equals(newProgress, progress) ? idleCount + 1 : 0;
+      progress = newProgress;
+    }
+    return false;
   }
 
   private static List<String> getJvmOptions(ClusterOptions options) throws IOException {
