@@ -16,3 +16,6 @@ The erasure's batch waits until every replica has replaced its stub, and then re
 **Tests.** `ObjectStoreTest#acceptedLossUnblocksBackupsErasuresAndSplits`, `ObjectStoreTest#lostObjectIsReplacedOnceNothingNeedsItsEvents` and `#erasureCompletesOnceACorruptObjectIsPutBack`.
 
 **A mistyped key.** An independent tester (a model) found that the command took any well-formed key, ran a batch, and reported success. The node now refuses a key that the partition's newest stored manifest lacks, and a repeated command waits for the first one's batch. Without a readable manifest it takes the key, since a refusal could block the only remedy. The key of an intact object is still taken, and costs a batch. `ErasureIntegrationTest#keyLeavesEveryFile` shows the refusal.
+
+**Two lost objects.** An independent tester (a model) saw one `accept-loss --object` wait, with no output, until the other loss was accepted. That wait is required: the batch rebuilds all rows, which reads every object, and a backfill before its end would count twice. The command now says so before it waits.
+It also told the operator to backfill events that a replica had kept. Only each partition's leader knows which happened, so the message names both cases. A backfill is right in each, since a kept event counts once.

@@ -1,5 +1,6 @@
 package io.freshpipe.cli.admin;
 
+import tools.jackson.databind.JsonNode;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -68,9 +69,16 @@ public final class AcceptLossCommand implements Callable<Integer> {
   private void acceptObjectLoss(String key) throws InterruptedException {
     try (ApiClient api = options.createApiClient()) {
       byte[] body = JsonMapper.shared().writeValueAsBytes(Map.of("object", key));
+      JsonNode erasure = api.callRoute("POST", "/v1/lost-objects", body);
+      options
+          .getErr()
+          .println(
+              "The loss is accepted. The rebuild of the rows waits for any other lost object that 'freshpipe status' names, so accept or put back those too. It goes on if this command is interrupted.");
       options.printResult(
-          EraseCommand.waitUntilComplete(api, api.callRoute("POST", "/v1/lost-objects", body)),
-          () -> "history no longer needs " + key + "; backfill its events");
+          EraseCommand.waitUntilComplete(api, erasure),
+          () ->
+              "history no longer needs %s. Its events are discarded unless a replica still had them; a backfill adds only those that are missing"
+                  .formatted(key));
     }
   }
 }
