@@ -14,11 +14,15 @@ The founding voters stay a function of one committed attempt, and every restart 
 
 **Cost.** The copy starts again. The metadata has one more optional component.
 
-**Open: a cut link.** The split still waits for a link between two running replicas that is cut as the copy starts. Reads and writes go on, and `--cancel` ends it. No proof excludes a fix. These two were rejected, unbuilt:
+**Open: a cut link.** The split still waits for a link between two running replicas that is cut as the copy starts. Reads and writes go on, and `--cancel` ends it. No proof excludes a fix.
+
+**Failed attempt.** The metadata leader omitted one end of the link, as it does a failed node. The split then ended, but that node's replicas could not join until it reached both voters. In the simulator it was unready, and after a crash of the other end, writes to a new partition timed out. The waiting split has neither fault.
+
+These were rejected, unbuilt:
 
 | design | why not |
 | --- | --- |
-| Omit one end of the link. | Its replicas cannot join until it reaches both voters. After the switch that node would be unready, and half of the keys would stop at the next crash, where the waiting split survives it. |
 | Skip the restart rule for a replica whose process passed it for the parent before the attempt. | Peers adopt a process for each shard, and a child's shard differs from its parent's. Two live processes of one node could each form a quorum. |
+| Relay the reports through the third node. | A peer adopts a process through their own link, so that needs new messages and a new argument for every restart. |
 
-**Tests.** `SplitBesideFaultTest`, whose `splitEndsBesideALinkThatIsCutAsItStarts` is expected to fail; `StatusProblemsTest`; the scenario `FAILURE_AT_SPLIT_START`.
+**Tests.** `SplitBesideFaultTest`, whose `splitEndsBesideALinkThatIsCutAsItStarts` is expected to fail, and whose `splitBesideACutLinkKeepsAllNodesReadyAndSurvivesACrash` has the checks that the attempt failed; `StatusProblemsTest`; the scenario `FAILURE_AT_SPLIT_START`.

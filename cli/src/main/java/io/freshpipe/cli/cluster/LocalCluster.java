@@ -1,7 +1,5 @@
 package io.freshpipe.cli.cluster;
 
-import java.util.function.BooleanSupplier;
-import java.util.function.BiConsumer;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.admin.ApiClient;
 import io.freshpipe.cli.cluster.ClusterDirectory.Manifest;
@@ -24,6 +22,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 
@@ -356,7 +356,10 @@ public final class LocalCluster {
    * Fails as soon as one of {@code processes} exits.
    */
   private int waitForEndpoint(
-      Map<Integer, ProcessHandle> processes, Set<Integer> nodeIds, String path, Duration timeout,
+      Map<Integer, ProcessHandle> processes,
+      Set<Integer> nodeIds,
+      String path,
+      Duration timeout,
       BiConsumer<BooleanSupplier, Duration> waiter)
       throws IOException {
     SSLContext tlsContext =

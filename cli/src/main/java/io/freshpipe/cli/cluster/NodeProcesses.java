@@ -1,6 +1,5 @@
 package io.freshpipe.cli.cluster;
 
-import java.util.function.Supplier;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.Main;
 import java.io.File;
@@ -19,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, finds and signals node processes, on Linux. */

@@ -1,9 +1,8 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.control.NodeReport;
-import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.history.StubInspector;
 import io.freshpipe.core.runtime.WorkClass;
 import java.util.List;

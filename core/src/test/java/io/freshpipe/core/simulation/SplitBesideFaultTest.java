@@ -93,6 +93,22 @@ class SplitBesideFaultTest {
     waitForSplitEnd();
   }
 
+  @Test
+  void splitBesideACutLinkKeepsAllNodesReadyAndSurvivesACrash() {
+    test.cutLinks(List.of(2), List.of(3));
+    test.timeline.runFor(5 * SECOND);
+    startCopying();
+    test.timeline.runFor(60 * SECOND);
+
+    assertThat(fixture.listNodeIds())
+        .map(nodeId -> test.cluster.findProcess(nodeId).getNode().findUnreadyReason())
+        .containsOnlyNulls();
+
+    fixture.stopNodes(List.of(2));
+    test.timeline.runFor(30 * SECOND);
+    writeEvents();
+  }
+
   private void startCopying() {
     test.runCommand(1, new AdminCommand.SplitPartitions(0));
     test.waitUntil(() -> getSplit().phase() == Phase.COPYING);
