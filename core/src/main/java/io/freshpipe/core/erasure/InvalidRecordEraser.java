@@ -278,6 +278,10 @@ public final class InvalidRecordEraser {
     private void searchUnrecordedBytes(KeySearch keySearch, JsonScalars recorded) {
       BitSet matches = keySearch.findInBinary(chunk, InvalidRecordEraser::isDistinctive);
       matches.or(keySearch.findShortStrings(chunk));
+      if (recorded.scalars().stream()
+          .anyMatch(scalar -> scalar.path().equals(RejectedFormat.OMISSION_MARKER))) {
+        matches.or(keySearch.findWords(chunk, _ -> true));
+      }
       String bytes = new String(chunk, ISO_8859_1);
       List<String> encodings = matches.isEmpty() ? List.of() : recorded.listBinaryEncodings();
       for (int start = matches.nextSetBit(0); start >= 0; ) {

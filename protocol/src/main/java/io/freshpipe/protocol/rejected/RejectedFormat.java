@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * chunk makes it an entry. A marker removes the entries up to an id and an offset.
  */
 public final class RejectedFormat {
+  /** The name of a null property that marks a reason's properties as incomplete. */
+  public static final String OMISSION_MARKER = "";
+
   public static final int ENTITY_ID = 0;
   public static final int CHUNK_BYTES = 128 << 10;
 

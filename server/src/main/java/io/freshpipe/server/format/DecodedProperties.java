@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
@@ -25,6 +26,10 @@ public final class DecodedProperties {
 
   /** A longer text is no key. */
   private static final int MAX_TEXT_LENGTH = 4096;
+
+  /** A JSON number within the parser's limits. */
+  private static final Pattern NUMBER_PATTERN =
+      Pattern.compile("-?(0|[1-9]\\d{0,99})(\\.\\d{1,99})?([eE][-+]?\\d{1,3})?");
 
   /** Each chunk of the value repeats the properties. */
   private static final int MAX_JSON_LENGTH = 32 << 10;
@@ -50,8 +55,8 @@ public final class DecodedProperties {
             heapCounter,
             properties -> {
               // A search of binary data would miss a short key in an unknown property.
-              if (!isBinary || !tryWriteProperties(properties, _ -> true, text)) {
-                tryWriteProperties(properties, new InputMapping(stream)::isKnownName, text);
+              if (!isBinary || !tryWriteProperties(properties, _ -> true, true, text)) {
+                tryWriteProperties(properties, new InputMapping(stream)::isKnownName, false, text);
               }
               return EncodedEvent.createInvalid(reason);
             });
@@ -67,13 +72,16 @@ public final class DecodedProperties {
 
   /** Returns false, and leaves {@code text} empty, beyond {@link #MAX_JSON_LENGTH}. */
   private static boolean tryWriteProperties(
-      Map<String, @Nullable Object> properties, Predicate<String> isIncluded, StringWriter text) {
+      Map<String, @Nullable Object> properties, Predicate<String> isIncluded, boolean isComplete, StringWriter text) {
     try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), text)) {
       json.writeStartObject();
+      if (!isComplete) {
+        json.writeNullProperty(RejectedFormat.OMISSION_MARKER);
+      }
       properties.forEach(
           (name, value) -> {
             if (isIncluded.test(name) && text.getBuffer().length() <= MAX_JSON_LENGTH) {
-              writeProperty(json, name, value, MAX_DEPTH);
+              writeProperty(json, name, value, isComplete, MAX_DEPTH);
             }
           });
       json.writeEndObject();
@@ -87,20 +95,21 @@ public final class DecodedProperties {
 
   /** Omits a value that can be no key, so that the erasure searches for that field's entity. */
   private static void writeProperty(
-      JsonGenerator json, String name, @Nullable Object value, int maxDepth) {
+      JsonGenerator json, String name, @Nullable Object value, boolean isComplete, int maxDepth) {
     if (value == null) {
       json.writeNullProperty(name);
     } else if (value instanceof Map<?, ?> members && maxDepth > 0) {
       json.writeObjectPropertyStart(name);
-      members.forEach((key, member) -> writeProperty(json, key.toString(), member, maxDepth - 1));
+      members.forEach((key, member) -> writeProperty(json, key.toString(), member, isComplete, maxDepth - 1));
       json.writeEndObject();
-    } else if (value instanceof Long number) {
-      json.writeNumberProperty(name, number);
-    } else if ((value instanceof String
-            || value instanceof Number
-            || value instanceof NumberLiteral)
-        && value.toString().length() <= MAX_TEXT_LENGTH) {
-      json.writeStringProperty(name, value.toString());
+    } else if (value instanceof String || value instanceof Number || value instanceof NumberLiteral) {
+      String text = value.toString();
+      if (!(value instanceof String) && NUMBER_PATTERN.matcher(text).matches()) {
+        json.writeName(name).writeNumber(text);
+      } else if (isComplete || text.length() <= MAX_TEXT_LENGTH) {
+        // A text that is truncated here does not fit.
+        json.writeStringProperty(name, text.substring(0, Math.min(text.length(), MAX_JSON_LENGTH)));
+      }
     }
   }
 }

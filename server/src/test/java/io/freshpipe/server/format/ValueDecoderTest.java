@@ -8,18 +8,24 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.InputMapping;
+import io.freshpipe.core.erasure.InvalidRecordEraser;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.Erasure;
+import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.rejected.RejectedFormat;
+import io.freshpipe.protocol.rejected.RejectedRecord;
 import io.freshpipe.server.config.KafkaClusterConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,6 +33,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -157,7 +164,7 @@ class ValueDecoderTest {
     assertThat(
             findStoredProperties(
                 json.formatted("x".repeat(RejectedFormat.CHUNK_BYTES)).getBytes(UTF_8)))
-        .isEqualTo("{\"shop\":{\"id\":\"s\"}}");
+        .isEqualTo("{\"\":null,\"shop\":{\"id\":\"s\"}}");
   }
 
   @Test
@@ -171,7 +178,69 @@ class ValueDecoderTest {
     assertThat(decodeRecord("avro", 1)).doesNotStartWith("waits");
     assertThat(findStoredProperties(encodeOldCards(1)))
         .contains("\"c\":1", "\"old\":{\"c0\":1250}");
-    assertThat(findStoredProperties(encodeOldCards(5000))).isEqualTo("{\"c\":1}");
+    assertThat(findStoredProperties(encodeOldCards(5000))).isEqualTo("{\"\":null,\"c\":1}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4711, 1, true", "999, 4711, false"})
+  void erasureTreatsEveryBinaryNumberAsANumber(double shopId, int quantity, boolean isMasked) {
+    registerSchema(
+        1,
+        """
+        {"type": "record", "name": "R", "fields": [{"name": "shop_id", "type": "double"},
+          {"name": "quantity", "type": "int"}, {"name": "price", "type": "double"}]}
+        """);
+    ByteBuffer doubles = ByteBuffer.allocate(16).order(ByteOrder.LITTLE_ENDIAN);
+    doubles.putDouble(shopId).putDouble(quantity + 0.25);
+    ByteWriter value = new ByteWriter();
+    value.writeRaw(new byte[] {0, 0, 0, 0, 1}, 0, 5);
+    value.writeRaw(doubles.array(), 0, 8);
+    value.writeSignedVarLong(quantity);
+    value.writeRaw(doubles.array(), 8, 8);
+
+    assertThat(Arrays.equals(eraseShop4711(value.toByteArray()), value.toByteArray()))
+        .isNotEqualTo(isMasked);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5000, 40_000})
+  void erasureFindsAShortKeyInALongBinaryString(int paddingLength) {
+    registerSchema(
+        1,
+        """
+        {"type": "record", "name": "R", "fields": [{"name": "shop_id", "type": "string"},
+          {"name": "note", "type": "string"}]}
+        """);
+    ByteWriter value = new ByteWriter();
+    value.writeRaw(new byte[] {0, 0, 0, 0, 1, 2, 's'}, 0, 7);
+    byte[] note = ("x".repeat(paddingLength) + " 4711 x").getBytes(UTF_8);
+    value.writeSignedVarLong(note.length);
+    value.writeRaw(note, 0, note.length);
+
+    assertThat(new String(eraseShop4711(value.toByteArray()), UTF_8)).doesNotContain("4711");
+  }
+
+  /** Returns {@code value} as it is stored after a batch with that erasure. */
+  private byte[] eraseShop4711(byte[] value) {
+    assertThat(decodeValue("avro", value)).doesNotStartWith("waits");
+    StreamSchema stream =
+        PipelineCompiler.apply(
+                Catalog.EMPTY,
+                "streams: {s: {retention: 1d, fields: {shop_id: string}, keys: {shop: shop_id}, topic: {cluster: main, name: s, format: avro}}}",
+                0)
+            .catalog()
+            .findStream("s");
+    String reason =
+        DecodedProperties.appendProperties(
+            "invalid", decoder, stream, ByteBuffer.wrap(value), _ -> {});
+    assertThat(RejectedFormat.findProperties(reason)).isNotNull();
+    byte[] key = "4711".getBytes(UTF_8);
+    Erasure erasure =
+        new Erasure(0, "shop", 1, Erasure.hashKey(1, key, 0, key.length), key.length, 2, 3);
+    return new InvalidRecordEraser(
+            Erasures.NONE.addErasures(List.of(erasure), 1), stream, Long.MAX_VALUE)
+        .eraseWholeRecord(new RejectedRecord(1, "client", reason, value))
+        .value();
   }
 
   private static byte[] encodeOldCards(int count) {
