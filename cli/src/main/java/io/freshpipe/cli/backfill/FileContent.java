@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The bytes of an input file. Those of a pipe can be read once, unless they are copied first. */
 final class FileContent implements Closeable {
   /** More than opening a text file reads, at 4 bytes for each character. */
-  private static final int MAX_PREFIX_BYTES = 8 * RowSources.MAX_ROW_LENGTH;
+  private static final int MAX_PREFIX_BYTES = 8 * RowSources.PREFIX_LENGTH;
 
   private final Path path;
   private @Nullable InputStream pipe;

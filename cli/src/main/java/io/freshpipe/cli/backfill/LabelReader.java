@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +80,11 @@ public final class LabelReader {
                 options.eventIdFields,
                 options.idTimeForm));
     for (Path file : files) {
-      parts.add(List.of(file.toRealPath(), Files.getLastModifiedTime(file), Files.size(file)));
+      // Nothing identifies the content of a pipe, so its job never resumes.
+      parts.add(
+          Files.isRegularFile(file)
+              ? List.of(file.toRealPath(), Files.getLastModifiedTime(file), Files.size(file))
+              : UUID.randomUUID());
     }
     return parts.toString();
   }

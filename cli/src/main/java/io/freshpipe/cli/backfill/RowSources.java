@@ -19,8 +19,11 @@ import java.util.function.DoubleSupplier;
 
 /** Opens input files. A text file can also be a pipe. */
 final class RowSources {
-  /** The longest row, in characters. */
-  static final int MAX_ROW_LENGTH = 1 << 20;
+  /** The longest row, in characters. JSON needs up to 6 for each byte of the largest event. */
+  static final int MAX_ROW_LENGTH = 2 << 20;
+
+  /** The characters from which a text file's format is inferred. */
+  static final int PREFIX_LENGTH = 1 << 20;
 
   /**
    * Replaces undecodable bytes. No valid input yields a lone surrogate, so only that row is
@@ -121,7 +124,7 @@ final class RowSources {
                     .onMalformedInput(CodingErrorAction.REPLACE)
                     .onUnmappableCharacter(CodingErrorAction.REPLACE)),
             BUFFER_SIZE);
-    String prefix = peekText(reader, MAX_ROW_LENGTH);
+    String prefix = peekText(reader, PREFIX_LENGTH);
     if (prefix.substring(0, Math.min(prefix.length(), 4)).contains("\0")) {
       throw new IOException(
           "the file is not " + options.encoding + " text; pass its --encoding, such as UTF-16");

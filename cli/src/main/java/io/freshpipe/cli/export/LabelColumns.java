@@ -169,18 +169,8 @@ final class LabelColumns {
         : new OutputFile.Column(name, value, sqlType);
   }
 
-  /**
-   * JSON has no bare NaN, so it becomes a string. The pattern also matches strings in order to skip
-   * them, and marks both kinds of match with a character that JSON text cannot contain.
-   */
   private static OutputFile.Column createJsonColumn(String name, String json) {
-    String expression =
-        """
-        regexp_replace(%s::VARCHAR, '("(?:[^"\\\\]|\\\\.)*")|([-+]?Infinity|[-+]INF|NaN)', '\\1' || chr(1) || '\\2' || chr(1), 'g')
-          .replace(chr(1) || chr(1), '').replace(chr(1), '"')::JSON
-        """
-            .formatted(json);
-    return new OutputFile.Column(name, expression, "JSON");
+    return new OutputFile.Column(name, OutputFile.quoteNonFiniteNumbers(json), "JSON");
   }
 
   /** Returns a list or struct column if that keeps every value, or else a JSON column. */

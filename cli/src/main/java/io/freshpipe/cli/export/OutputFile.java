@@ -168,8 +168,9 @@ final class OutputFile {
     if (column.sqlType().matches("(DOUBLE|FLOAT)\\[]")) {
       return "to_json(list_transform(%s, lambda x: %s))".formatted(expression, convertDouble("x"));
     }
-    if (column.sqlType().endsWith("[]")) {
-      return "to_json(" + expression + ")";
+    if (column.sqlType().matches("(?s).*]|(STRUCT|MAP)\\(.*")) {
+      String json = "to_json(" + expression + ")";
+      return column.sqlType().matches("(?s).*(DOUBLE|FLOAT).*") ? quoteNonFiniteNumbers(json) : json;
     }
     return format == Format.JSON && column.sqlType().matches("DOUBLE|FLOAT")
         ? convertDouble(expression)
@@ -183,6 +184,18 @@ final class OutputFile {
           ELSE to_json(%1$s) END
         """
         .formatted(expression);
+  }
+
+  /**
+   * Does the same at any depth of {@code json}. The pattern also matches strings in order to skip
+   * them, and marks both kinds of match with a character that JSON text cannot contain.
+   */
+  static String quoteNonFiniteNumbers(String json) {
+    return """
+        regexp_replace(%s::VARCHAR, '("(?:[^"\\\\]|\\\\.)*")|([-+]?Infinity|[-+]INF|NaN)', '\\1' || chr(1) || '\\2' || chr(1), 'g')
+          .replace(chr(1) || chr(1), '').replace(chr(1), '"')::JSON
+        """
+        .formatted(json);
   }
 
   /** CSV cannot mark a cell as text without changing its value. */

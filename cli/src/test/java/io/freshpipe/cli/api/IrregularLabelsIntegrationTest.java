@@ -3,6 +3,8 @@ package io.freshpipe.cli.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -102,6 +104,37 @@ class IrregularLabelsIntegrationTest {
   }
 
   @Test
+  void nonFiniteNumbersInNestedParquetColumnsAreStrings() throws Exception {
+    Path parquet = directory.resolve("nested.parquet");
+    executeSql(
+        """
+        COPY (%s, {'score': 'NaN'::DOUBLE, 'note': 'NaN'} AS review,
+          MAP {'a': '-Infinity'::FLOAT} AS scores, [['Infinity'::DOUBLE, 0.5]] AS matrix) TO '%s'
+        """
+            .formatted(SQL_ROW, parquet));
+    JsonNode row = buildRows(parquet.toString()).getFirst();
+    assertThat(Stream.of("review", "scores", "matrix").map(name -> row.path(name).toString()))
+        .containsExactly(
+            "{\"score\":\"NaN\",\"note\":\"NaN\"}", "{\"a\":\"-Infinity\"}", "[[\"Infinity\",0.5]]");
+  }
+
+  @Test
+  void labelsAreReadFromAnAnonymousPipe() throws Exception {
+    Process reader = new ProcessBuilder("sleep", "600").start();
+    try {
+      try (Writer input = reader.outputWriter(StandardCharsets.UTF_8)) {
+        input.write(CSV_HEADER + "\n" + CSV_ROW + "\n");
+      }
+      Path pipe =
+          Files.createSymbolicLink(
+              directory.resolve("pipe"), Path.of("/proc/" + reader.pid() + "/fd/0"));
+      assertThat(buildRows(pipe.toString())).hasSize(1);
+    } finally {
+      reader.destroy();
+    }
+  }
+
+  @Test
   void negativeZeroIsAnInteger() throws Exception {
     List<JsonNode> rows = buildRows(writeLabels(CSV_HEADER + ",weight\n" + CSV_ROW + ",-0\n"));
     assertThat(rows.getFirst().path("weight")).hasToString("0");
@@ -122,7 +155,7 @@ class IrregularLabelsIntegrationTest {
   void damagedJsonArrayIsRefusedWithItsLine() throws Exception {
     String start = "[" + JSON_ROW + "},\n";
     for (String end :
-        List.of(JSON_ROW + "}", "5]", "[]]", "{'note': '" + "x".repeat(2 << 20) + "'}]")) {
+        List.of(JSON_ROW + "}", "5]", "[]]", "{'note': '" + "x".repeat(3 << 20) + "'}]")) {
       assertThat(fixture.runCommand(createCommand(writeLabels(start + end))).errors())
           .contains("cannot read", "line 2");
     }

@@ -207,6 +207,14 @@ final class RowSourcesTest {
   }
 
   @Test
+  void jsonLineWithAnEscapeForEachByteOfALargeEventIsRead() throws IOException {
+    String line = JSON_ROW.replaceFirst("}$", ",\"padding\":\"%s\"}");
+    Path file =
+        Files.writeString(directory.resolve("input"), line.formatted("\\u0000".repeat(250_000)));
+    assertThat(readFile(file)).containsExactly(Map.entry(1L, EVENT));
+  }
+
+  @Test
   void invalidJsonLinesAreRejectedAlone() throws IOException {
     String text =
         String.join(
