@@ -6,4 +6,6 @@
 
 **Fix.** A column of JSON values has them as strings too, at any depth.
 
-**Test.** `IrregularLabelsIntegrationTest#nonFiniteJsonNumbersBesideOtherTypesAreStrings`.
+Another tester found the same in the structs, maps and nested lists of Parquet labels, as in 0.3.0. Those now take the same conversion. CSV has them as JSON too, instead of DuckDB's display text.
+
+**Tests.** `IrregularLabelsIntegrationTest#nonFiniteJsonNumbersBesideOtherTypesAreStrings` and `#nonFiniteNumbersInNestedParquetColumnsAreStrings`.

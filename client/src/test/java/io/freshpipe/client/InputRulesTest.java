@@ -126,6 +126,17 @@ class InputRulesTest {
     assertThat(builder.begin("e", CLUSTER_TIME).setString(0, "").setLong(1, 7).build().getRecords())
         .extracting(EncodedEvent.KeyRecord::entity)
         .containsExactly("device");
+    assertThat(
+            builder
+                .begin("e", CLUSTER_TIME)
+                .setString(0, "")
+                .setLong(1, 7)
+                .build()
+                .getRecords()
+                .get(0)
+                .bytes())
+        .isEqualTo(
+            builder.begin("e", CLUSTER_TIME).setLong(1, 7).build().getRecords().get(0).bytes());
   }
 
   private EncodedEvent encode(String name, Object value) {

@@ -170,7 +170,9 @@ final class OutputFile {
     }
     if (column.sqlType().matches("(?s).*]|(STRUCT|MAP)\\(.*")) {
       String json = "to_json(" + expression + ")";
-      return column.sqlType().matches("(?s).*(DOUBLE|FLOAT).*") ? quoteNonFiniteNumbers(json) : json;
+      return column.sqlType().matches("(?s).*(DOUBLE|FLOAT).*")
+          ? quoteNonFiniteNumbers(json)
+          : json;
     }
     return format == Format.JSON && column.sqlType().matches("DOUBLE|FLOAT")
         ? convertDouble(expression)

@@ -115,7 +115,9 @@ class IrregularLabelsIntegrationTest {
     JsonNode row = buildRows(parquet.toString()).getFirst();
     assertThat(Stream.of("review", "scores", "matrix").map(name -> row.path(name).toString()))
         .containsExactly(
-            "{\"score\":\"NaN\",\"note\":\"NaN\"}", "{\"a\":\"-Infinity\"}", "[[\"Infinity\",0.5]]");
+            "{\"score\":\"NaN\",\"note\":\"NaN\"}",
+            "{\"a\":\"-Infinity\"}",
+            "[[\"Infinity\",0.5]]");
   }
 
   @Test

@@ -72,7 +72,10 @@ public final class DecodedProperties {
 
   /** Returns false, and leaves {@code text} empty, beyond {@link #MAX_JSON_LENGTH}. */
   private static boolean tryWriteProperties(
-      Map<String, @Nullable Object> properties, Predicate<String> isIncluded, boolean isComplete, StringWriter text) {
+      Map<String, @Nullable Object> properties,
+      Predicate<String> isIncluded,
+      boolean isComplete,
+      StringWriter text) {
     try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), text)) {
       json.writeStartObject();
       if (!isComplete) {
@@ -100,9 +103,12 @@ public final class DecodedProperties {
       json.writeNullProperty(name);
     } else if (value instanceof Map<?, ?> members && maxDepth > 0) {
       json.writeObjectPropertyStart(name);
-      members.forEach((key, member) -> writeProperty(json, key.toString(), member, isComplete, maxDepth - 1));
+      members.forEach(
+          (key, member) -> writeProperty(json, key.toString(), member, isComplete, maxDepth - 1));
       json.writeEndObject();
-    } else if (value instanceof String || value instanceof Number || value instanceof NumberLiteral) {
+    } else if (value instanceof String
+        || value instanceof Number
+        || value instanceof NumberLiteral) {
       String text = value.toString();
       if (!(value instanceof String) && NUMBER_PATTERN.matcher(text).matches()) {
         json.writeName(name).writeNumber(text);
