@@ -4,7 +4,6 @@ import io.freshpipe.cli.CommandException;
 import io.freshpipe.client.Backfill;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.EventBuilder;
-import io.freshpipe.client.InputMapping;
 import io.freshpipe.client.InvalidInputException;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
@@ -74,22 +73,22 @@ final class Importer {
     double startProgress = 0;
     List<FileContent> contents = files.stream().map(FileContent::new).toList();
     DecimalMarkScan decimalMarks =
-        new DecimalMarkScan(contents, new InputMapping(schemaSupplier.get()), options);
+        new DecimalMarkScan(contents, new ExportedTimes(schemaSupplier.get()).getFileMapping(), options);
     for (int index = 0; index < files.size(); index++) {
       Path file = files.get(index);
       decimalMarks.scanFiles(index);
       double share = (double) getWeight(file) / totalBytes;
-      InputMapping mapping = new InputMapping(schemaSupplier.get());
+      ExportedTimes times = new ExportedTimes(schemaSupplier.get());
       try (FileContent content = contents.get(index);
           RowSource source =
               RowSources.openFile(
                   new SourceFile(
                       content,
-                      mapping,
+                      times.getFileMapping(),
                       options,
                       decimalMarks,
                       warning -> report.printWarning(file, warning)))) {
-        importRows(file, mapping, source, startProgress, share);
+        importRows(file, times, source, startProgress, share);
       } catch (IOException e) {
         advanceChunks(0, 0);
         report.recordFileFailure(
@@ -106,7 +105,7 @@ final class Importer {
   }
 
   private void importRows(
-      Path file, InputMapping mapping, RowSource source, double startProgress, double share)
+      Path file, ExportedTimes times, RowSource source, double startProgress, double share)
       throws IOException, InterruptedException, ExecutionException {
     boolean hasMore = true;
     while (hasMore) {
@@ -117,7 +116,7 @@ final class Importer {
         // The rows before a read error are imported too.
         double progress = startProgress + share * source.getProgress();
         convertingChunks.add(
-            CompletableFuture.supplyAsync(() -> convertRows(file, mapping, progress, rows)));
+            CompletableFuture.supplyAsync(() -> convertRows(file, times, progress, rows)));
       }
       advanceChunks(MAX_CONVERTING_CHUNKS, MAX_PENDING_WRITES);
     }
@@ -137,13 +136,13 @@ final class Importer {
     return true;
   }
 
-  private Chunk convertRows(Path file, InputMapping mapping, double progress, List<Row> rows) {
-    EventBuilder builder = backfill.newEventBuilder(mapping);
+  private Chunk convertRows(Path file, ExportedTimes times, double progress, List<Row> rows) {
+    EventBuilder builder = backfill.newEventBuilder(times.getStreamMapping());
     TimeParser timeParser = new TimeParser(options);
     List<EncodedEvent> events = new ArrayList<>(rows.size());
     for (Row row : rows) {
       try {
-        events.add(builder.buildFromValues(row.converter().get(), timeParser::parseTime));
+        events.add(times.buildEvent(builder, row.converter().get(), timeParser));
       } catch (InvalidInputException e) {
         events.add(EncodedEvent.createInvalid(String.valueOf(e.getMessage())));
       }

@@ -32,11 +32,13 @@ final class RowMapper {
   private final CellParser cellParser;
   private final @Nullable EventIdDeriver idDeriver;
   private final @Nullable Object[] partitionValues;
+  private final int exportedTimeIndex;
 
   RowMapper(SourceFile file, boolean isTextFile) {
     this.file = file;
     this.mapping = file.mapping();
     this.isTextFile = isTextFile;
+    exportedTimeIndex = ExportedTimes.findColumnIndex(mapping);
     timeParser = new TimeParser(file.options());
     cellParser = new CellParser(file);
     List<String> idFields = file.options().eventIdFields;
@@ -63,7 +65,7 @@ final class RowMapper {
       boolean isId = property.equals(mapping.getEventId());
       if (columns[property.index()] != null) {
         partitionValues[property.index()] = null;
-      } else if (partitionValues[property.index()] == null && !(isId && idDeriver != null)) {
+      } else if (partitionValues[property.index()] == null && !(isId && idDeriver != null) && property.index() != exportedTimeIndex) {
         if (isId || property.role() == Role.EVENT_TIME) {
           throw new IOException(
               "no column is named '%s', which is required; the columns are %s%s"
@@ -113,6 +115,10 @@ final class RowMapper {
         value = parsePartitionValue(property, text);
       }
       values[property.index()] = value == null ? null : applyOptions(property, value, isText);
+    }
+    // A program that has rewritten the export may have changed the time's text.
+    if (exportedTimeIndex >= 0 && !file.options().isExport) {
+      values[exportedTimeIndex] = null;
     }
     if (idDeriver != null && values[mapping.getEventId().index()] == null) {
       values[mapping.getEventId().index()] = idDeriver.deriveId(values);

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.ExecutionException;
+import java.util.ArrayList;
+import io.freshpipe.cli.backfill.ExportedTimes;
 import java.util.function.UnaryOperator;
 
 /**
@@ -64,7 +66,12 @@ final class EventTable {
 
   /** Returns the columns of an export, whose names an import needs unchanged. */
   List<OutputFile.Column> listExportColumns() {
-    return listColumns(stream.eventIdField(), stream.eventTimeField(), name -> name);
+    List<OutputFile.Column> columns =
+        new ArrayList<>(listColumns(stream.eventIdField(), stream.eventTimeField(), name -> name));
+    if (ExportedTimes.hasColumn(stream)) {
+      columns.add(new OutputFile.Column(ExportedTimes.COLUMN_NAME, "events.time", "BIGINT"));
+    }
+    return columns;
   }
 
   /** A field that is named like the id's or the time's column gets the prefix {@code field_}. */
@@ -102,8 +109,8 @@ final class EventTable {
     return List.copyOf(columns.values());
   }
 
-  /** Stores the selected events, and returns a FROM clause that has each once. */
-  String fetchEvents(EventSelection selection)
+  /** Stores the selected events, and returns the FROM clause of {@link EventCopies}. */
+  String fetchEvents(EventSelection selection, boolean alignsResends)
       throws InterruptedException, ExecutionException, SQLException {
     for (StreamSchema.KeyBinding key : stream.keys()) {
       ScanQuery query =
@@ -115,7 +122,7 @@ final class EventTable {
       }
     }
     job.awaitAllScans();
-    return new EventCopies(stream).selectDistinctEvents(job.getDatabase());
+    return new EventCopies(stream).selectDistinctEvents(job.getDatabase(), alignsResends);
   }
 
   /** Stores the selected events of some keys; see {@link KeyedScans#submitScans}. */

@@ -56,7 +56,7 @@ public final class ExportCommand implements Callable<Integer> {
         EventSelection selection = exportOptions.createSelection(job, stream, 1);
         String source = EventTable.NAME;
         if (entityKey == null) {
-          source = events.fetchEvents(selection);
+          source = events.fetchEvents(selection, /* alignsResends= */ true);
         } else {
           fetchKeyEvents(events, selection, stream, entityKey);
         }

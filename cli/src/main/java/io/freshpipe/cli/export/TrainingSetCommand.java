@@ -195,7 +195,7 @@ public final class TrainingSetCommand implements Callable<Integer> {
     EventSelection selection = exportOptions.createSelection(job, stream, sampleFraction);
     String source = Labels.MATCHED_ROWS;
     if (labels == null) {
-      source = events.fetchEvents(selection);
+      source = events.fetchEvents(selection, /* alignsResends= */ false);
     } else {
       labels.fetchEvents(selection);
     }

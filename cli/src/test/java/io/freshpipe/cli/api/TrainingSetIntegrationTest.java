@@ -33,6 +33,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Gets data out of node processes that have imported events, and decisions on live ones. */
@@ -392,6 +394,55 @@ class TrainingSetIntegrationTest {
             "retried1null",
             "extended1\"n\"",
             "partial1null");
+  }
+
+  @Test
+  void exportedResendWithANewTimeAndKeyHasItsFirstTime() throws Exception {
+    String stream =
+        "streams: {resends: {retention: 1d, fields: {card: string, shop: long}, keys: {card: card, shop: shop}}}";
+    fixture.runSuccessfully("apply", fixture.writeFile("resends.yaml", stream));
+    long time = System.currentTimeMillis() / 1000 * 1000 - 4877;
+    try (FreshpipeClient client =
+        FreshpipeClient.builder().bootstrap(fixture.getCluster().getNode(1).httpUrl()).connect()) {
+      client.writeBlocking("resends", Map.of("event_id", "e", "event_time", time, "card", "c"));
+      client.writeBlocking(
+          "resends", Map.of("event_id", "e", "event_time", time + 1500, "card", "c", "shop", 1));
+      client.writeBlocking(
+          "resends", Map.of("event_id", "e", "event_time", time + 2500, "card", "other"));
+    }
+    Path file = directory.resolve("resends.jsonl");
+
+    fixture.runSuccessfully("export", "resends", "--output", file.toString());
+
+    assertThat(readRows(file))
+        .map(row -> row.path("event_time").asLong() - time + " " + row.path("shop"))
+        .containsExactly("0 null", "0 1", "2500 null");
+  }
+
+  @Test
+  void exportOfATimeTextWithNoZoneIsImportedWithNoOption() throws Exception {
+    String stream =
+        "streams: {texts: {retention: 2d, event_time_field: created, fields: {card: string, created: string}, keys: {card: card}}}";
+    fixture.runSuccessfully("apply", fixture.writeFile("texts.yaml", stream));
+    Instant time = Instant.ofEpochSecond(System.currentTimeMillis() / 1000 - 60);
+    String rows =
+        "event_id,created,card\nzoned,%s,c\nlocal,%s,c\n"
+            .formatted(time, LocalDateTime.ofInstant(time.plusSeconds(1), ZoneOffset.ofHours(9)));
+    String input = fixture.writeFile("texts-input.csv", rows);
+    assertThat(
+            fixture.runSuccessfully("backfill", "texts", input, "--time-zone", "Asia/Tokyo").errors())
+        .doesNotContain("no column");
+
+    for (String name : List.of("texts.jsonl", "texts.csv", "texts.parquet")) {
+      String file = directory.resolve(name).toString();
+      fixture.runSuccessfully("export", "texts", "--output", file);
+      assertThat(fixture.runSuccessfully("backfill", "texts", file).output())
+          .contains("2 already present");
+    }
+    String rewritten = Files.readString(directory.resolve("texts.jsonl")).replace("\t", "");
+    assertThat(
+            fixture.runCommand("backfill", "texts", fixture.writeFile("rewritten.jsonl", rewritten)).output())
+        .contains("1 rejected");
   }
 
   @Test
