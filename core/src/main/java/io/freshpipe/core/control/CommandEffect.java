@@ -185,6 +185,9 @@ record CommandEffect(
                         metadata, RekeyCoordinator.keepEmptyValues(applied.catalog()), timeMillis),
                     catalog.nextViewId()),
                 timeMillis);
+    if (metadata.featureLevel() >= FeatureLevels.FOURTH) {
+      newCatalog = FieldPropagation.markAddedFields(catalog, newCatalog);
+    }
     newCatalog = LaterTopics.updateCatalog(newCatalog, timeMillis);
     List<ViewVersion> views = new ArrayList<>();
     for (int viewId : applied.viewIds()) {

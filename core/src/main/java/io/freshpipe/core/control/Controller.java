@@ -291,6 +291,13 @@ final class Controller {
       if (delta == null) {
         delta =
             planCatalog(
+                "new fields",
+                metadata,
+                () -> FieldPropagation.finishPropagation(metadata, tracker, timeMillis));
+      }
+      if (delta == null) {
+        delta =
+            planCatalog(
                 "erasures",
                 metadata,
                 () -> new ErasurePlanner(metadata, tracker).advanceErasures(timeMillis, nowNanos));

@@ -6,6 +6,7 @@ import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.Request.Write;
 import io.freshpipe.protocol.message.StreamFingerprint;
 import io.freshpipe.protocol.record.RecordCursor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * command that succeeded before the round trip began. The metadata group takes no part.
  */
 public final class CatalogCheck {
+  /** How long a write that has passed the check may wait at its leader. */
+  public static final long MAX_WAIT_MILLIS = TimeUnit.NANOSECONDS.toMillis(PendingWrite.MAX_WAIT_NANOS);
+
   private CatalogCheck() {}
 
   /** Returns whether the node has every catalog that was applied before {@code arrivalNanos}. */

@@ -118,11 +118,15 @@ public record StreamSchema(
   }
 
   public StreamSchema withKeys(List<KeyBinding> newKeys) {
+    return withFieldsAndKeys(fields, newKeys);
+  }
+
+  public StreamSchema withFieldsAndKeys(List<Field> newFields, List<KeyBinding> newKeys) {
     return new StreamSchema(
         id,
         name,
         retentionMillis,
-        fields,
+        newFields,
         newKeys,
         eventIdField,
         eventTimeField,
@@ -404,10 +408,27 @@ public record StreamSchema(
    *
    * @param addedTime the cluster time at which an existing stream gained the field. It is 0 for the
    *     stream's first fields, for those that release 0.1.0 added, and in a client's catalog.
+   * @param propagatedTime an event that was accepted before it may have been encoded without the
+   *     field. It is {@link #PROPAGATING} until that is known, and 0 before feature level 4.
    */
-  public record Field(String name, FieldType type, long addedTime) {
+  public record Field(String name, FieldType type, long addedTime, long propagatedTime) {
+    public static final long PROPAGATING = Long.MAX_VALUE;
+
     public Field(String name, FieldType type) {
       this(name, type, 0);
+    }
+
+    public Field(String name, FieldType type, long addedTime) {
+      this(name, type, addedTime, 0);
+    }
+
+    public Field withPropagatedTime(long time) {
+      return new Field(name, type, addedTime, time);
+    }
+
+    /** Returns whether an event that was accepted at {@code acceptedTime} cannot have lost it. */
+    public boolean isStoredAt(long acceptedTime) {
+      return Math.max(addedTime, propagatedTime) <= acceptedTime;
     }
   }
 

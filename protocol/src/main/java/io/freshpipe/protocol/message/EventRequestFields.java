@@ -77,7 +77,7 @@ public final class EventRequestFields {
       } else {
         remainingBytes -= byteCount;
       }
-      if (value != null || source < 0 || stream.fields().get(source).addedTime() <= acceptedTime) {
+      if (value != null || source < 0 || stream.fields().get(source).isStoredAt(acceptedTime)) {
         values.put(field.name(), value);
       }
     }
