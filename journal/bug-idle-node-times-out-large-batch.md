@@ -8,6 +8,9 @@ only while it is at least half of the maximum. Below that, a request that could 
 
 Such a write is now decoded once more, one event at a time, and only counted. It is refused if the count exceeds the maximum, and otherwise times out at once as before.
 
-**Cost.** That decoding takes CPU time, only for writes that would time out anyway. A single event or Snappy block that exceeds the free heap cannot be counted, and still times out.
+**Cost.** That decoding takes CPU time, only for writes that would time out anyway.
+
+**Open.** A single event or Snappy block that exceeds the free heap cannot be counted. It times out, as a valid batch of its size does, and is refused once the ids leave enough heap.
+Its declared length is no substitute: refusing by an estimate would discard batches that fit later. `ProduceHeapTest.blockThatCanNeverFitAlsoFailsBesideManyRecentIds` is the expected failure.
 
 Tests: `ProduceHeapTest` and `RequestHeapTest`.

@@ -26,6 +26,15 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.xerial.snappy.Snappy;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.Records;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ProduceHeapTest {
@@ -99,6 +108,55 @@ class ProduceHeapTest {
 
     budget.getAccount(HeapShare.RECENT_IDS).setUsedBytes(0);
     assertThat(listErrors(startWrite(smallerBatch).join())).containsExactly(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeEventOrBlockIsRefusedOnceTheRecentIdsExpire(boolean isBlock) throws IOException {
+    MemoryRecords batch = createLargeEventOrBlock(isBlock);
+
+    assertThat(writeBesideIds(batch, 16 << 20))
+        .isIn(Errors.REQUEST_TIMED_OUT, Errors.RECORD_LIST_TOO_LARGE);
+    assertThat(writeBesideIds(batch, 0)).isEqualTo(Errors.RECORD_LIST_TOO_LARGE);
+    assertThat(backend.getStoredCount()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A Snappy block is counted only by decompressing it, which needs its heap",
+      withExceptions = AssertionError.class)
+  void blockThatCanNeverFitAlsoFailsBesideManyRecentIds() throws IOException {
+    assertThat(writeBesideIds(createLargeEventOrBlock(/* isBlock= */ true), 16 << 20))
+        .isEqualTo(Errors.RECORD_LIST_TOO_LARGE);
+  }
+
+  private static MemoryRecords createLargeEventOrBlock(boolean isBlock) throws IOException {
+    return isBlock
+        ? compressAsOneBlock(createBacklog("none", 1, 20_000))
+        : createBatch("gzip", createEvent("a".repeat(2 << 20)));
+  }
+
+  private Errors writeBesideIds(MemoryRecords batch, int recentIdBytes) {
+    HeapBudget budget = new HeapBudget(41 << 20);
+    budget.getAccount(HeapShare.RECENT_IDS).setUsedBytes(recentIdBytes);
+    backend.memory = new RequestMemory(budget, Duration.ofMinutes(1));
+    return listErrors(startWrite(batch).join()).getFirst();
+  }
+
+  /** Compresses an uncompressed batch as librdkafka does, with no stream header. */
+  private static MemoryRecords compressAsOneBlock(MemoryRecords batch) throws IOException {
+    byte[] bytes = Utils.toArray(batch.buffer());
+    int headerBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+    byte[] block = Snappy.compress(Arrays.copyOfRange(bytes, headerBytes, bytes.length));
+    ByteBuffer buffer =
+        ByteBuffer.allocate(headerBytes + block.length).put(bytes, 0, headerBytes).put(block).flip();
+    int attributesOffset = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
+    buffer.putInt(Records.SIZE_OFFSET, buffer.limit() - Records.LOG_OVERHEAD);
+    buffer.putShort(attributesOffset, CompressionType.SNAPPY.id);
+    CRC32C checksum = new CRC32C();
+    checksum.update(buffer.duplicate().position(attributesOffset));
+    return MemoryRecords.readableRecords(
+        buffer.putInt(DefaultRecordBatch.CRC_OFFSET, (int) checksum.getValue()));
   }
 
   @Test
