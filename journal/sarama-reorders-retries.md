@@ -19,11 +19,14 @@ Every inversion starts in the client, whose retry queue mixes older and newer me
 | Sarama fails a send with `message out of sequence added to a batch`, raises its epoch, and goes on sending in both epochs. | 6 | Refused the batch after the gap for 6 s, and then stored it. |
 
 **The last kind is fixed.** As in Kafka, a stored batch fences its producer's earlier epochs on that topic, and their batches get `INVALID_PRODUCER_EPOCH`. The highest stored epoch is one more
-position on the sequence's quorum, so it holds on a new connection too. A first batch of epoch 0 does not read it, since that would delay every new producer.
-Neither does a batch that continues its connection's position, which an independent tester (a model) showed with handwritten requests. That is open: the read would add a quorum's round trip to every write,
-and a later epoch could still be stored between the read and the write. The fence would have to be in each partition's log. `refusesAnEarlierEpochOnTheConnectionThatStoredItsPredecessor` is the expected failure.
+position on the sequence's quorum, and each write first reads it from a majority. At first, only a batch that did not continue its connection's position read it,
+so a delayed batch on its predecessor's connection was stored. An independent tester (a model) showed that with handwritten requests.
 
-**Cost.** Those sends fail instead of arriving late, in a producer that has already failed one. A write in an epoch above 0 sends a third sequence request, in parallel. A node of 0.3.0 fences nothing.
+**Open.** A batch that has passed that read can still be overtaken during its own write, by a later epoch on another connection. `storesNoBatchAfterALaterEpochThatOvertakesItsWrite` is the expected failure.
+Only a check in each partition's log would be exact, and a batch has records in many partitions, so it could then be refused in part. A lease would delay each new epoch by the write's timeout of 5 s, and an unanswered write can commit later still.
+
+**Cost.** Those sends fail instead of arriving late, in a producer that has already failed one. Each idempotent write waits for one more round trip to a majority, with no disk access, and stores nothing without it.
+A node's table of sequences has one more entry for each producer and topic. A node of 0.3.0 fences nothing.
 The fix was tested with the request sequence above, and not with Sarama itself.
 
 **No fix exists for the others**, since no byte has the intended order.
@@ -42,6 +45,6 @@ Only events with equal times, or from a fast clock, are affected, since features
 [for the sake of KafkaJS](bug-kafkajs-empty-request-loses-events.md), so Sarama repeated both until the run ended. Such a request now gets a retriable error.
 Four producers that sent one then continued, at one record a request. Nine KafkaJS producers, made to send two each, retried all of them.
 
-**Tests.** `ProduceHandlerTest.refusesABatchOfAnEarlierEpochOnceALaterOneIsStored`. `keepsTheOrderOfRetriesThatTheProducerHasRenumbered` is an expected failure.
+**Tests.** `ProduceHandlerTest.refusesABatchOfAnEarlierEpochOnceALaterOneIsStored` and `refusesAnEarlierEpochOnTheConnectionThatStoredItsPredecessor`. `keepsTheOrderOfRetriesThatTheProducerHasRenumbered` is an expected failure.
 
-A review (a model) found that the proof holds, unless the application sets record timestamps, which give an order to the millisecond. It does not cover the open fence.
+A review (a model) found that the proof holds, unless the application sets record timestamps, which give an order to the millisecond.

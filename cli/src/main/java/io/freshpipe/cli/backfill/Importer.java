@@ -73,7 +73,8 @@ final class Importer {
     double startProgress = 0;
     List<FileContent> contents = files.stream().map(FileContent::new).toList();
     DecimalMarkScan decimalMarks =
-        new DecimalMarkScan(contents, new ExportedTimes(schemaSupplier.get()).getFileMapping(), options);
+        new DecimalMarkScan(
+            contents, new ExportedTimes(schemaSupplier.get()).getFileMapping(), options);
     for (int index = 0; index < files.size(); index++) {
       Path file = files.get(index);
       decimalMarks.scanFiles(index);

@@ -65,7 +65,9 @@ final class RowMapper {
       boolean isId = property.equals(mapping.getEventId());
       if (columns[property.index()] != null) {
         partitionValues[property.index()] = null;
-      } else if (partitionValues[property.index()] == null && !(isId && idDeriver != null) && property.index() != exportedTimeIndex) {
+      } else if (partitionValues[property.index()] == null
+          && !(isId && idDeriver != null)
+          && property.index() != exportedTimeIndex) {
         if (isId || property.role() == Role.EVENT_TIME) {
           throw new IOException(
               "no column is named '%s', which is required; the columns are %s%s"

@@ -1,6 +1,7 @@
 package io.freshpipe.cli.export;
 
 import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.backfill.ExportedTimes;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -13,13 +14,12 @@ import io.freshpipe.protocol.scan.ScanRow;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.ExecutionException;
-import java.util.ArrayList;
-import io.freshpipe.cli.backfill.ExportedTimes;
 import java.util.function.UnaryOperator;
 
 /**

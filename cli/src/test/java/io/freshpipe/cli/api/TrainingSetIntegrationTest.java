@@ -14,6 +14,8 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.Statement;
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -33,8 +35,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Gets data out of node processes that have imported events, and decisions on live ones. */
@@ -430,7 +430,9 @@ class TrainingSetIntegrationTest {
             .formatted(time, LocalDateTime.ofInstant(time.plusSeconds(1), ZoneOffset.ofHours(9)));
     String input = fixture.writeFile("texts-input.csv", rows);
     assertThat(
-            fixture.runSuccessfully("backfill", "texts", input, "--time-zone", "Asia/Tokyo").errors())
+            fixture
+                .runSuccessfully("backfill", "texts", input, "--time-zone", "Asia/Tokyo")
+                .errors())
         .doesNotContain("no column");
 
     for (String name : List.of("texts.jsonl", "texts.csv", "texts.parquet")) {
@@ -441,7 +443,9 @@ class TrainingSetIntegrationTest {
     }
     String rewritten = Files.readString(directory.resolve("texts.jsonl")).replace("\t", "");
     assertThat(
-            fixture.runCommand("backfill", "texts", fixture.writeFile("rewritten.jsonl", rewritten)).output())
+            fixture
+                .runCommand("backfill", "texts", fixture.writeFile("rewritten.jsonl", rewritten))
+                .output())
         .contains("1 rejected");
   }
 

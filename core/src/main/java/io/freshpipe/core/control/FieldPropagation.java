@@ -58,7 +58,9 @@ final class FieldPropagation {
                 stream ->
                     stream.withFieldsAndKeys(
                         stream.fields().stream()
-                            .map(field -> isPropagating(field) ? field.withPropagatedTime(time) : field)
+                            .map(
+                                field ->
+                                    isPropagating(field) ? field.withPropagatedTime(time) : field)
                             .toList(),
                         stream.keys()))
             .toList());

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CatalogCheck {
   /** How long a write that has passed the check may wait at its leader. */
-  public static final long MAX_WAIT_MILLIS = TimeUnit.NANOSECONDS.toMillis(PendingWrite.MAX_WAIT_NANOS);
+  public static final long MAX_WAIT_MILLIS =
+      TimeUnit.NANOSECONDS.toMillis(PendingWrite.MAX_WAIT_NANOS);
 
   private CatalogCheck() {}
 

@@ -39,7 +39,8 @@ class AddedFieldTest {
     nodes.timeline.runFor(SECOND);
 
     long scoredCount =
-        (Long) nodes.readKey(client, new KeyRead("cards", "c")).features().getValues().get("scored");
+        (Long)
+            nodes.readKey(client, new KeyRead("cards", "c")).features().getValues().get("scored");
     WriteResult lastWithoutField = results.get(results.size() - (int) scoredCount - 1);
     StreamSchema.Field field =
         nodes.cluster.getNewestMetadata().catalog().findStream("payments").fields().getLast();
@@ -65,10 +66,14 @@ class AddedFieldTest {
   private void writeNextEvent(SimulatedClient client) {
     Map<String, Object> event =
         Map.of(
-            "event_id", "e-" + results.size(),
-            "event_time", nodes.timeline.getWallMillis(),
-            "card", "c",
-            "score", 90);
+            "event_id",
+            "e-" + results.size(),
+            "event_time",
+            nodes.timeline.getWallMillis(),
+            "card",
+            "c",
+            "score",
+            90);
     client
         .getCore()
         .write(

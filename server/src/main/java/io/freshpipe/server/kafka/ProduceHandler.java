@@ -40,6 +40,8 @@ final class ProduceHandler {
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long SCHEMA_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final int MAX_DISPLAYED_ID_LENGTH = 100;
+  private static final String NO_SEQUENCE_QUORUM =
+      "no quorum of nodes confirmed the producer's sequence";
 
   private final KafkaBackend backend;
   private final KafkaLimits limits;
@@ -222,7 +224,11 @@ final class ProduceHandler {
     }
 
     private CompletableFuture<Outcome> loadPositions() {
-      return sequenceGuard.loadPositions(batches).thenComposeAsync(_ -> writeEvents(), eventLoop);
+      return sequenceGuard
+          .loadPositions(batches)
+          .thenComposeAsync(
+              hasEpochs -> hasEpochs ? writeEvents() : failWithTimeout(NO_SEQUENCE_QUORUM),
+              eventLoop);
     }
 
     private CompletableFuture<Outcome> writeEvents() {
@@ -266,10 +272,7 @@ final class ProduceHandler {
       return sequenceGuard
           .publishPositions(storedBatches)
           .thenComposeAsync(
-              isPublished ->
-                  isPublished
-                      ? finish(false)
-                      : failWithTimeout("no quorum of nodes confirmed the producer's sequence"),
+              isPublished -> isPublished ? finish(false) : failWithTimeout(NO_SEQUENCE_QUORUM),
               eventLoop);
     }
 

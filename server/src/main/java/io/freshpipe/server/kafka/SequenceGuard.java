@@ -88,8 +88,11 @@ final class SequenceGuard {
     this.backend = backend;
   }
 
-  /** Reads from the quorum each sequence whose first batch does not continue this connection's. */
-  CompletableFuture<Void> loadPositions(List<ProduceBatch> batches) {
+  /**
+   * Reads from the quorum each sequence's stored epoch, and its position if its first batch does
+   * not continue this connection's. Returns whether a majority has reported each epoch.
+   */
+  CompletableFuture<Boolean> loadPositions(List<ProduceBatch> batches) {
     if (storedPositions.size() + gaps.size() > MAX_TRACKED_SEQUENCES) {
       storedPositions.clear();
       gaps.clear();
@@ -102,29 +105,34 @@ final class SequenceGuard {
     }
     Map<ProducerSequence, Range> firstRanges = new HashMap<>();
     listRanges(batches).forEach(range -> firstRanges.putIfAbsent(range.sequence(), range));
-    return CompletableFuture.allOf(
-        firstRanges.values().stream()
-            .filter(this::needsQuorumRead)
-            .map(this::loadPosition)
-            .toArray(CompletableFuture<?>[]::new));
+    CompletableFuture<Boolean> hasEpochs = CompletableFuture.completedFuture(true);
+    for (Range range : firstRanges.values()) {
+      hasEpochs =
+          hasEpochs
+              .thenCombine(loadEpoch(range), Boolean::logicalAnd)
+              .thenCombine(loadPosition(range), (hasEpoch, _) -> hasEpoch);
+    }
+    return hasEpochs;
   }
 
-  private boolean needsQuorumRead(Range range) {
-    int position = getStoredPosition(range.sequence());
-    return !isAdmissible(position, range)
-        || (position == ProducerSequence.UNKNOWN_POSITION && range.sequence().epoch() > 0);
+  /** Unlike a read, an advance to 0 does not wait for a minority of the nodes. */
+  private CompletableFuture<Boolean> loadEpoch(Range range) {
+    ProducerSequence epochSequence = range.createEpochSequence();
+    return backend
+        .advanceSequence(epochSequence, 0)
+        .thenApplyAsync(
+            result -> {
+              advancePosition(epochSequence, result.position());
+              return result.hasQuorum();
+            },
+            eventLoop);
   }
 
   private CompletableFuture<Void> loadPosition(Range range) {
-    ProducerSequence epochSequence = range.createEpochSequence();
-    return advanceQuorum(range, ProducerSequence.UNKNOWN_POSITION)
-        .thenAcceptBothAsync(
-            backend.advanceSequence(epochSequence, ProducerSequence.UNKNOWN_POSITION),
-            (result, epochResult) -> {
-              adoptPosition(range, result);
-              advancePosition(epochSequence, epochResult.position());
-            },
-            eventLoop);
+    return isAdmissible(getStoredPosition(range.sequence()), range)
+        ? CompletableFuture.completedFuture(null)
+        : advanceQuorum(range, ProducerSequence.UNKNOWN_POSITION)
+            .thenAcceptAsync(result -> adoptPosition(range, result), eventLoop);
   }
 
   /** Fails each batch that is fenced or follows a gap, which a failed batch leaves too. */

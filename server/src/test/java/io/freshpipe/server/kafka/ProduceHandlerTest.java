@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -144,9 +145,6 @@ class ProduceHandlerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A batch that continues its connection's position does not read the stored epoch",
-      withExceptions = AssertionError.class)
   void refusesAnEarlierEpochOnTheConnectionThatStoredItsPredecessor() {
     writeSequence(0);
     createHandler()
@@ -154,6 +152,26 @@ class ProduceHandlerTest {
         .join();
 
     assertThat(writeSequence(1)).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The stored epoch is read before the write, and no partition's log checks it",
+      withExceptions = AssertionError.class)
+  void storesNoBatchAfterALaterEpochThatOvertakesItsWrite() {
+    writeSequence(0);
+    CompletableFuture<Void> gate = new CompletableFuture<>();
+    backend.writeGate = gate;
+    CompletableFuture<Outcome> slowWrite =
+        handler.writeRequests("test", List.of(createRequest(createSequencedBatch(1))));
+    backend.writeGate = CompletableFuture.completedFuture(null);
+    createHandler()
+        .writeRequests("test", List.of(createRequest(createEpochBatch(1, 0, createEvent(2)))))
+        .join();
+    gate.complete(null);
+    slowWrite.join();
+
+    assertThat(backend.getStoredIds()).endsWith("2");
   }
 
   @Test
@@ -255,8 +273,21 @@ class ProduceHandlerTest {
 
   @Test
   void acknowledgesOnlyAfterAQuorumHasTheSequence() {
+    backend.writeGate = new CompletableFuture<>();
+    CompletableFuture<Outcome> write =
+        handler.writeRequests("test", List.of(createRequest(createSequencedBatch(0))));
     backend.hasSequenceQuorum = false;
+    backend.writeGate.complete(null);
+
+    assertThat(listErrors(write.join())).containsExactly(Errors.REQUEST_TIMED_OUT);
+  }
+
+  @Test
+  void storesNothingUntilAQuorumHasReportedTheEpoch() {
+    backend.hasSequenceQuorum = false;
+
     assertThat(writeSequence(0)).isEqualTo(Errors.REQUEST_TIMED_OUT);
+    assertThat(backend.getStoredIds()).isEmpty();
   }
 
   @Test

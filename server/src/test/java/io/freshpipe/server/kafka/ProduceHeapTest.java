@@ -11,31 +11,31 @@ import com.sun.management.ThreadMXBean;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.server.http.RequestMemory;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
-import org.xerial.snappy.Snappy;
-import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.record.internal.Records;
-import org.apache.kafka.common.record.internal.CompressionType;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.xerial.snappy.Snappy;
 
 class ProduceHeapTest {
   private final FakeBackend backend = new FakeBackend();
@@ -149,7 +149,10 @@ class ProduceHeapTest {
     int headerBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
     byte[] block = Snappy.compress(Arrays.copyOfRange(bytes, headerBytes, bytes.length));
     ByteBuffer buffer =
-        ByteBuffer.allocate(headerBytes + block.length).put(bytes, 0, headerBytes).put(block).flip();
+        ByteBuffer.allocate(headerBytes + block.length)
+            .put(bytes, 0, headerBytes)
+            .put(block)
+            .flip();
     int attributesOffset = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
     buffer.putInt(Records.SIZE_OFFSET, buffer.limit() - Records.LOG_OVERHEAD);
     buffer.putShort(attributesOffset, CompressionType.SNAPPY.id);
