@@ -2,8 +2,8 @@
 
 import json
 import sys
-from collections.abc import Iterable, Mapping
-from datetime import datetime
+from collections.abc import Callable, Iterable, Mapping
+from datetime import date, datetime, time, timedelta
 from decimal import Decimal
 from typing import Any
 from uuid import UUID
@@ -64,12 +64,45 @@ encode_json = json.JSONEncoder(
 
 def encode_event(event: Mapping[str, object]) -> str:
     """Raises ValueError, with the property's name, for a value that JSON cannot hold."""
+    return _encode_properties(event, encode_json)
+
+
+def encode_labels(frame: Any) -> str:
+    """Returns the rows of a DataFrame of labels as JSON Lines, with one type for each column."""
+    rows = list(list_events(frame))
+    text_names = {
+        name
+        for row in rows
+        for name, value in row.items()
+        if isinstance(value, Decimal) and isinstance(_convert_label(value), str)
+    }
+    lines = []
+    for row in rows:
+        texts = {name: str(row[name]) for name in text_names if isinstance(row[name], Decimal)}
+        lines.append(_encode_properties({**row, **texts}, _encode_label_json) + "\n")
+    return "".join(lines)
+
+
+def _convert_label(value: object) -> object:
+    """A label can also have a type that no field has, and then passes through as text."""
+    is_local_time = isinstance(value, datetime) and value.utcoffset() is None
+    if isinstance(value, date | time) and (is_local_time or not isinstance(value, datetime)):
+        return value.isoformat()
+    if isinstance(value, timedelta) or (isinstance(value, Decimal) and not value.is_finite()):
+        return str(value)
+    return _convert_value(value)
+
+
+_encode_label_json = json.JSONEncoder(default=_convert_label, separators=(",", ":")).encode
+
+
+def _encode_properties(event: Mapping[str, object], encode: Callable[[object], str]) -> str:
     try:
-        return encode_json(event)
+        return encode(event)
     except (TypeError, ValueError, RecursionError):
         for name, value in event.items():
             try:
-                encode_json({name: value})
+                encode({name: value})
             except (TypeError, ValueError, RecursionError) as error:
                 raise ValueError(f"property {name!r}: {error}") from None
         raise

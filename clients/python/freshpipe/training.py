@@ -9,7 +9,7 @@ from datetime import datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal
 
-from .encoding import encode_json, list_events
+from .encoding import encode_labels
 
 if TYPE_CHECKING:
     import pandas
@@ -38,7 +38,7 @@ def read_training_set(
 
     with tempfile.TemporaryDirectory() as directory:
         if isinstance(events, pandas.DataFrame):
-            lines = "".join(encode_json(event) + "\n" for event in list_events(events))
+            lines = encode_labels(events)
             events = Path(directory, "events.jsonl")
             events.write_text(lines, encoding="utf-8")
         output = Path(directory, "rows.jsonl")

@@ -1,9 +1,10 @@
 import importlib.util
 import json
 import unittest
+from datetime import date
 from decimal import Decimal
 
-from freshpipe.encoding import encode_event, list_events
+from freshpipe.encoding import encode_event, encode_labels, list_events
 
 
 class DecimalTest(unittest.TestCase):
@@ -39,6 +40,29 @@ class DataFrameTest(unittest.TestCase):
         self.assertEqual(encode_event(event), '{"a":5,"b":true,"c":0.5}')
         with self.assertRaisesRegex(ValueError, "event_time.*time zone"):
             encode_event({"event_time": numpy.datetime64("2027-01-07T12:00:00", "ns")})
+
+    def test_each_label_column_has_one_type(self) -> None:
+        import pandas
+
+        frame = pandas.DataFrame(
+            {
+                "card_id": [Decimal("7.0"), None],
+                "loss": [Decimal("12.50"), Decimal("30.00")],
+                "day": [date(2027, 1, 2), None],
+                "reviewed": pandas.to_datetime(["2027-01-02 10:00", None]),
+                "ratio": [float("inf"), 0.5],
+            }
+        )
+        rows = [list(json.loads(line).values()) for line in encode_labels(frame).splitlines()]
+        self.assertEqual(
+            rows,
+            [
+                [7, "12.50", "2027-01-02", "2027-01-02T10:00:00", float("inf")],
+                [None, "30.00", None, None, 0.5],
+            ],
+        )
+        with self.assertRaisesRegex(ValueError, "'payload'"):
+            encode_labels(pandas.DataFrame({"payload": [b"a"]}))
 
     def test_float32_that_may_be_a_rounded_integer_is_refused(self) -> None:
         import pandas
