@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LabelColumns {
   private static final int MAX_COLUMN_COUNT = 10_000;
+  private static final int MAX_DECIMAL_PRECISION = 38;
 
   private final WorkDatabase database;
   private final StreamSchema stream;
@@ -75,14 +76,14 @@ final class LabelColumns {
       return;
     }
     // DuckDB takes glob patterns.
-    String source =
+    String files =
         reader.getParquetFiles().stream()
             .map(file -> file.toAbsolutePath().toString().replaceAll("[*?\\[]", "[$0]"))
             .map(WorkDatabase::quoteText)
-            .collect(
-                Collectors.joining(
-                    ", ", "read_parquet([", "], hive_partitioning = false, union_by_name = true)"));
+            .collect(Collectors.joining(", ", "[", "]"));
+    String source = "read_parquet(" + files + ", hive_partitioning = false, union_by_name = true)";
     try {
+      checkDecimalPrecision(files);
       Map<String, String> sqlTypesByName = describeColumns("FROM " + source);
       StringJoiner selection = new StringJoiner(", ").add("labels.*");
       for (String name : LabelReader.listOtherNames(stream, sqlTypesByName.keySet())) {
@@ -100,6 +101,21 @@ final class LabelColumns {
               .formatted(selection, source));
     } catch (SQLException e) {
       throw new CommandException("cannot read " + reader.getPath() + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** DuckDB would round a wider decimal to a double. */
+  private void checkDecimalPrecision(String files) throws SQLException {
+    List<String> names =
+        LabelReader.listOtherNames(
+            stream,
+            database.queryStrings(
+                "SELECT name FROM parquet_schema(%s) WHERE \"precision\" > %d"
+                    .formatted(files, MAX_DECIMAL_PRECISION)));
+    if (!names.isEmpty()) {
+      throw new CommandException(
+          "%s: column '%s' is a decimal with over %d digits; cast it to text or a narrower type"
+              .formatted(reader.getPath(), names.getFirst(), MAX_DECIMAL_PRECISION));
     }
   }
 

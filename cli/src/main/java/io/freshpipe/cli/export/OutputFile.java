@@ -68,6 +68,11 @@ final class OutputFile {
       throw new CommandException(
           "--output is '" + path + "'; expected a file in an existing directory");
     }
+    // DuckDB reads what follows either character in a database's path as options.
+    if (this.path.toString().matches("(?s).*[;?].*")) {
+      throw new CommandException(
+          "--output is '" + this.path + "'; expected a path without ';' and '?'");
+    }
   }
 
   /** Throws if two columns have one name, since readers ignore its case. */

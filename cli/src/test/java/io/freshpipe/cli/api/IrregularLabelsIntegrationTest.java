@@ -137,6 +137,29 @@ class IrregularLabelsIntegrationTest {
   }
 
   @Test
+  void decimalOfOver38DigitsIsRefused() throws Exception {
+    Path parquet = directory.resolve("decimal.parquet");
+    executeSql("COPY (%s, 1.25::DECIMAL(38, 2) AS fee) TO '%s'".formatted(SQL_ROW, parquet));
+    assertThat(buildRows(parquet.toString()).getFirst().path("fee")).hasToString("1.25");
+
+    // DuckDB writes no wider type, so this changes the footer's Thrift field from 38 to 39.
+    String bytes = Files.readString(parquet, StandardCharsets.ISO_8859_1);
+    Files.writeString(
+        parquet, bytes.replace("\25\4\25L", "\25\4\25N"), StandardCharsets.ISO_8859_1);
+    assertThat(fixture.runCommand(createCommand(parquet.toString())).errors())
+        .contains("column 'fee' is a decimal with over 38 digits");
+  }
+
+  @Test
+  void outputPathWithAUrlDelimiterIsRefused() throws Exception {
+    for (String name : List.of("a;b", "a?b")) {
+      String labels = fixture.writeFile(name, CSV_HEADER + "\n" + CSV_ROW + "\n");
+      assertThat(fixture.runCommand(createCommand(labels)).errors())
+          .contains("expected a path without ';' and '?'");
+    }
+  }
+
+  @Test
   void negativeZeroIsAnInteger() throws Exception {
     List<JsonNode> rows = buildRows(writeLabels(CSV_HEADER + ",weight\n" + CSV_ROW + ",-0\n"));
     assertThat(rows.getFirst().path("weight")).hasToString("0");
