@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param split null unless partitions are being split
  * @param controlProblem why the metadata leader cannot make some changes, or null
  * @param erasureWaitReason why a batch of erasures does not advance, or null
+ * @param placementProblem why replicas that must move stay on their nodes, or null
  */
 public record ClusterStatus(
     String clusterId,
@@ -32,7 +33,8 @@ public record ClusterStatus(
     List<View> views,
     @Nullable Split split,
     @Nullable String controlProblem,
-    @Nullable String erasureWaitReason) {
+    @Nullable String erasureWaitReason,
+    @Nullable String placementProblem) {
   /** The value of a quantity that no current report gives. */
   public static final long UNKNOWN = -1;
 
@@ -54,6 +56,7 @@ public record ClusterStatus(
         nodes,
         partitions,
         views,
+        null,
         null,
         null,
         null);
@@ -120,7 +123,8 @@ public record ClusterStatus(
         views,
         split,
         controlProblem,
-        erasureWaitReason);
+        erasureWaitReason,
+        placementProblem);
   }
 
   /**

@@ -670,7 +670,8 @@ public final class ControlPlane {
     Map<Integer, IndexedReport> reports =
         Map.of(self.id(), new IndexedReport(host.collectReport()));
     ClusterStatus summary =
-        StatusBuilder.buildSummary(metadata, reports, progress, NodeAddress.NO_NODE, warning, null);
+        StatusBuilder.buildSummary(
+            metadata, reports, progress, NodeAddress.NO_NODE, warning, null, null);
     return detail != ClusterStatus.Detail.VIEWS
         ? summary.withTopology(StatusBuilder.buildTopology(metadata, reports).selectDetail(detail))
         : summary;

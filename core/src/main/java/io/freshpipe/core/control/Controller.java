@@ -109,11 +109,10 @@ final class Controller {
     rekeys = new RekeyCoordinator(tracker);
     erasureImporter = new ErasureImporter(executor, objectStore);
     storeAdopter = new StoreAdopter(executor, objectStore);
-    statuses = new StatusService(channel, executor, tracker, progress, this::findProblem);
-
     topology =
         new TopologyManager(
             tracker, zoneOutages, addresses, executor, guard, replacementDelayNanos);
+    statuses = new StatusService(channel, executor, tracker, progress, this::findProblem, topology);
     progress.clearSamples();
   }
 

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
@@ -32,6 +33,7 @@ final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> 
   static final int MAX_PEER_COUNT = 8;
 
   private static final Logger LOG = LoggerFactory.getLogger(PlacementPlanner.class);
+  private static final int MAX_LISTED_GROUP_COUNT = 8;
 
   // All four are fractions of the mean load of a node.
   private static final double BALANCE_TOLERANCE = 0.1;
@@ -91,12 +93,24 @@ final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> 
     if (search.runStep()) {
       return null;
     }
-    if (!search.unplacedGroupIds.isEmpty()) {
-      LOG.warn(
-          "No node has reported enough free disk space for a replica of partitions {}; add a node or disk space",
-          search.unplacedGroupIds);
+    String problem = describeUnplacedGroups();
+    if (problem != null) {
+      LOG.warn("{}", problem);
     }
     return search.model.getChangedTargets();
+  }
+
+  /** Returns null unless the finished plan has found no receiver for a replica that must move. */
+  @Nullable String describeUnplacedGroups() {
+    List<Integer> groupIds = Objects.requireNonNull(search).unplacedGroupIds;
+    return groupIds.isEmpty()
+        ? null
+        : "No node has reported enough free disk space for a replica of partitions %s%s, so a drain or repair waits; add a node or disk space"
+            .formatted(
+                groupIds.stream().limit(MAX_LISTED_GROUP_COUNT).toList(),
+                groupIds.size() > MAX_LISTED_GROUP_COUNT
+                    ? " and " + (groupIds.size() - MAX_LISTED_GROUP_COUNT) + " more"
+                    : "");
   }
 
   /** Giving {@code slot} of {@code group} to {@code receiver}. A lower cost is better. */

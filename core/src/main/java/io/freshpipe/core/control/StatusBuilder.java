@@ -38,7 +38,8 @@ final class StatusBuilder {
       ReplayProgress progress,
       int metadataLeaderId,
       @Nullable String warning,
-      @Nullable String controlProblem) {
+      @Nullable String controlProblem,
+      @Nullable String placementProblem) {
     StatusBuilder builder = new StatusBuilder(metadata, reports);
     Set<Integer> admittedIds =
         ReplayQueue.listAdmittedVersions(metadata.catalog()).stream()
@@ -57,7 +58,8 @@ final class StatusBuilder {
             .toList(),
         new SplitPlanner(metadata, reports).describeSplit(),
         controlProblem,
-        new ErasureWaits(metadata, reports).findWaitReason());
+        new ErasureWaits(metadata, reports).findWaitReason(),
+        placementProblem);
   }
 
   /** Lists the nodes and partitions. Any thread may call it. */
@@ -108,7 +110,8 @@ final class StatusBuilder {
         List.copyOf(views),
         status.split(),
         status.controlProblem(),
-        status.erasureWaitReason());
+        status.erasureWaitReason(),
+        status.placementProblem());
   }
 
   private ClusterStatus.Node buildNode(NodeEntry node) {

@@ -28,6 +28,7 @@ final class StatusService {
   private final NodeTracker tracker;
   private final ReplayProgress progress;
   private final Function<ClusterMetadata, @Nullable String> problemFinder;
+  private final TopologyManager topologyManager;
   private final Map<ClusterStatus.Detail, CachedTopology> topologies =
       new EnumMap<>(ClusterStatus.Detail.class);
 
@@ -44,7 +45,9 @@ final class StatusService {
       TaskExecutor executor,
       NodeTracker tracker,
       ReplayProgress progress,
-      Function<ClusterMetadata, @Nullable String> problemFinder) {
+      Function<ClusterMetadata, @Nullable String> problemFinder,
+      TopologyManager topologyManager) {
+    this.topologyManager = topologyManager;
     this.problemFinder = problemFinder;
     this.channel = channel;
     this.executor = executor;
@@ -112,7 +115,8 @@ final class StatusService {
             progress,
             channel.getNodeId(),
             null,
-            problemFinder.apply(metadata));
+            problemFinder.apply(metadata),
+            topologyManager.getPlacementProblem());
     channel.sendMessage(senderId, new StatusReply(requestId, summary, encoded));
   }
 }

@@ -43,6 +43,7 @@ final class TopologyManager {
   private PlacementPlanner.@Nullable Input plannedInput;
   private Map<Integer, List<Integer>> plannedTargets = Map.of();
   private Set<Integer> plannedReporterIds = Set.of();
+  private @Nullable String placementProblem;
   private long planExpiryNanos;
   private boolean isPlanning;
   private boolean hasHadAllReports;
@@ -88,6 +89,11 @@ final class TopologyManager {
         settledEpochs.put(partition, replica.settledEpoch());
       }
     }
+  }
+
+  /** Returns why the last plan has left replicas that must move, or null. */
+  @Nullable String getPlacementProblem() {
+    return placementProblem;
   }
 
   /** Returns the next change of nodes and placements, or null. */
@@ -351,12 +357,14 @@ final class TopologyManager {
           isPlanning = false;
           plannedInput = input;
           plannedTargets = targets;
+          placementProblem = planner.describeUnplacedGroups();
           guard.removeFailure(PLANNER_NAME);
         },
         failure -> {
           isPlanning = false;
           plannedInput = input;
           plannedTargets = Map.of();
+          placementProblem = null;
           guard.recordFailure(PLANNER_NAME, failure);
         });
   }

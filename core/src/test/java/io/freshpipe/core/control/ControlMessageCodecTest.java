@@ -52,7 +52,7 @@ class ControlMessageCodecTest {
         .isEqualTo(topology);
     ClusterStatus status =
         StatusBuilder.buildSummary(
-            metadata, reports, new ReplayProgress(), 1, "warning", "problem");
+            metadata, reports, new ReplayProgress(), 1, "warning", "problem", "placement problem");
     Stream<ControlMessage> adminRequests =
         Stream.of(
                 new AdminCommand.Apply("yaml", 5),

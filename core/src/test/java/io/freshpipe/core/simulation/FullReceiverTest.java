@@ -49,6 +49,27 @@ class FullReceiverTest {
     assertThat(getPlacement().hosts()).contains(spare.getId()).doesNotContain(receiverId);
   }
 
+  @Test
+  void statusNamesADrainWithoutAReceiverUntilSpaceIsAdded() {
+    writeOldHistory();
+    List<Integer> hostIds = getPlacement().hosts();
+    int receiverId = test.listNodesExcept(hostIds).getFirst();
+    SimulatedMachine receiver = test.cluster.getMachines().get(receiverId - 1);
+    receiver.getDisk().getFiles().setCapacityBytes(512 << 20);
+    test.timeline.runFor(5 * SECOND);
+    assertThat(test.readStatus(receiverId).placementProblem()).isNull();
+
+    test.runCommand(1, new AdminCommand.Drain(hostIds.getLast()));
+    test.timeline.runFor(10 * SECOND);
+    assertThat(test.readStatus(receiverId).placementProblem())
+        .contains("free disk space", "partitions [0]");
+
+    receiver.getDisk().getFiles().setCapacityBytes(100L << 30);
+    test.timeline.runFor(60 * SECOND);
+    assertThat(test.readStatus(receiverId).placementProblem()).isNull();
+    assertThat(getPlacement().target()).contains(receiverId);
+  }
+
   /** Recent history is copied at any level of free space. */
   private void writeOldHistory() {
     test.applyPipeline(

@@ -57,6 +57,9 @@ final class StatusProblems {
     if (status.erasureWaitReason() != null) {
       collector.addProblem(Severity.WARNING, "Erasures are waiting: " + status.erasureWaitReason());
     }
+    if (status.placementProblem() != null) {
+      collector.addProblem(Severity.WARNING, status.placementProblem());
+    }
     ClusterStatus.Split split = status.split();
     if (split != null && split.problem() != null) {
       collector.addProblem(Severity.WARNING, "The split is waiting for " + split.problem());

@@ -116,8 +116,17 @@ class StatusProblemsTest {
         new ClusterStatus.Split(PartitionSplit.Phase.COPYING, 2, 0, "copying", problem);
     return StatusProblems.listProblems(
         new ClusterStatus(
-            "test", 1, 1, 1, null, List.of(), List.of(), List.of(), split, null, null),
+            "test", 1, 1, 1, null, List.of(), List.of(), List.of(), split, null, null, null),
         List.of());
+  }
+
+  @Test
+  void placementProblemIsAWarning() {
+    ClusterStatus status =
+        new ClusterStatus(
+            "test", 1, 1, 1, null, List.of(), List.of(), List.of(), null, null, null, "No space");
+    assertThat(StatusProblems.listProblems(status, List.of()))
+        .containsExactly(new StatusProblems.Problem(StatusProblems.Severity.WARNING, "No space"));
   }
 
   @Test
