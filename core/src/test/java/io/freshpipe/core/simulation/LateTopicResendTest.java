@@ -94,8 +94,22 @@ class LateTopicResendTest {
     assertThat(writeRecord(startTime - HOUR_MILLIS, 0)).isEqualTo(WriteStatus.ACCEPTED);
     evictIds();
 
-    WriteStatus status = writeRecord(startTime + 2000, startTime + 2000);
+    assertDuplicate(writeRecord(startTime + 2000, startTime + 2000));
+  }
 
+  @Test
+  @ExpectedToFail(
+      value = "Only the leader that appended the first copy has its send time",
+      withExceptions = CountedTwiceError.class)
+  void resendOfALoadedEventWithAnOldTimeCountsOnceAfterARestart() {
+    long sendTime = startTime - HOUR_MILLIS;
+    assertThat(writeRecord(sendTime - HOUR_MILLIS, sendTime)).isEqualTo(WriteStatus.ACCEPTED);
+    restartNodes();
+
+    assertDuplicate(writeRecord(sendTime + 2000, sendTime + 2000));
+  }
+
+  private static void assertDuplicate(WriteStatus status) {
     if (status == WriteStatus.ACCEPTED) {
       throw new CountedTwiceError();
     }
@@ -104,6 +118,10 @@ class LateTopicResendTest {
 
   private void evictIds() {
     test.timeline.runFor(200 * SECOND);
+    restartNodes();
+  }
+
+  private void restartNodes() {
     test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
     test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
     test.timeline.runFor(10 * SECOND);
