@@ -9,8 +9,8 @@ A node that lacks that version waits too. An `apply` does not end the wait, sinc
 
 **Cost.** Each cold restore needs one `accept-loss` for each stream with a topic. `LaterChanges` has a new component, which is written from feature level 4: in a mixed cluster, a leader of 0.3.0 would lack the entry, and could never remove it from its peers.
 
-**Not changed.** The tester's script also repeats a `start: latest` on a stream that has no topic in the copy, and expects the skipped records or a stale view.
-The restored cluster cannot tell that `apply` from a first one, so it starts at the topic's end, as the setting says. Those records are among the events that a restore loses, and the manual now says to backfill them.
-Making every stream stale after a cold restore would stop clusters that use no topic.
+**A later topic.** The tester also repeated a `start: latest` on a stream that has no topic in the copy. It skipped the records since the first `apply`, and the view was `FRESH` without them.
+The cluster cannot tell a repeated `apply` from a first one. So while the restore pauses expiry, which is the time for repeating changes, any new `start: latest` is [reported](bug-restored-later-topic-loss-is-unreported.md) until `accept-loss`.
+After that pause, or if the copy has no stream, the setting means only what it says.
 
 **Test.** `ColdCopyTopicTest`.

@@ -92,7 +92,7 @@ final class RetentionHorizons {
     return suspension != null && suspension.restoreEpoch() == restoreEpoch;
   }
 
-  private static boolean isSuspendedByRestore(StreamSchema stream, long timeMillis) {
+  static boolean isSuspendedByRestore(StreamSchema stream, long timeMillis) {
     RetentionSuspension suspension = stream.retentionSuspension();
     return suspension != null
         && Math.abs(timeMillis - suspension.startTime())

@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.core.topic.LaterTopics;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -16,10 +17,14 @@ final class TopicLoads {
 
   /**
    * Ends the loads of the topics that {@code applied} replaces, and opens those of its new ones.
+   * Shortly after the restore of a cold copy, it also records those that skip records.
    */
   static Catalog updateLoads(Catalog previous, Catalog applied, long timeMillis) {
+    boolean followsRestore =
+        previous.streams().stream()
+            .anyMatch(stream -> RetentionHorizons.isSuspendedByRestore(stream, timeMillis));
     return mapTopics(
-        applied,
+        followsRestore ? LaterTopics.recordLatestStarts(previous, applied) : applied,
         stream -> {
           StreamSchema earlier = previous.findStream(stream.id());
           StreamTopic topic =

@@ -28,11 +28,8 @@ public final class LaterTopics {
     for (Catalog laterCatalog : laterCatalogs) {
       for (StreamSchema later : laterCatalog.streams()) {
         StreamSchema stream = restored.findStream(later.name());
-        if (stream != null && hasEarlierTopic(stream, later)) {
-          continue;
-        }
         boolean hasTopicChange =
-            later.getTopic().generation() > 0 && (stream == null || !hasSameTopic(stream, later));
+            later.getTopic().generation() > 0 && (stream == null || !hasKnownTopic(stream, later));
         if (hasTopicChange || (stream != null && stream.getTopic().hasReader())) {
           changesByName.merge(
               later.name(),
@@ -83,6 +80,23 @@ public final class LaterTopics {
     return restored.withLaterChanges(changesByName);
   }
 
+  /**
+   * Adds a topic change for each topic that {@code applied} starts at its end. After the restore of
+   * a cold copy, that may repeat an {@code apply}, and skip the records since the first one.
+   */
+  public static Catalog recordLatestStarts(Catalog previous, Catalog applied) {
+    Map<String, LaterChanges> changesByName = new HashMap<>(applied.getLaterChanges());
+    for (StreamSchema stream : applied.streams()) {
+      StreamSchema earlier = previous.findStream(stream.id());
+      if (stream.getTopic().hasReader()
+          && stream.getTopic().start() == StreamTopic.Start.LATEST
+          && (earlier == null || !TopicKey.of(earlier).equals(TopicKey.of(stream)))) {
+        changesByName.merge(stream.name(), LaterChanges.TOPIC_CHANGE, LaterChanges::merge);
+      }
+    }
+    return applied.withLaterChanges(changesByName);
+  }
+
   private static boolean hasEnded(TopicKey key, StreamSchema stream) {
     return key.streamId() == stream.id()
         && key.generation() <= stream.getTopic().generation()
@@ -99,17 +113,22 @@ public final class LaterTopics {
         : stream.rejectsUnknownFields() && ignoreEndTime > stream.getTopic().ignoreEndTime();
   }
 
-  /** A replacement that was restored from an older backup can have an earlier generation. */
-  private static boolean hasEarlierTopic(StreamSchema stream, StreamSchema later) {
-    return stream.id() == later.id()
-        && later.getTopic().generation() < stream.getTopic().generation();
-  }
-
-  private static boolean hasSameTopic(StreamSchema stream, StreamSchema later) {
+  /**
+   * Returns whether {@code later} has the topic of {@code stream}, or one that preceded it. A
+   * replacement that was restored from an older backup can have either under a lower generation.
+   */
+  private static boolean hasKnownTopic(StreamSchema stream, StreamSchema later) {
     StreamTopic topic = stream.getTopic();
-    return TopicKey.of(stream).equals(TopicKey.of(later))
-        && topic.name().equals(later.getTopic().name())
-        && (!topic.hasReader() || topic.cluster().equals(later.getTopic().cluster()));
+    StreamTopic laterTopic = later.getTopic();
+    if (stream.id() != later.id() || laterTopic.generation() > topic.generation()) {
+      return false;
+    }
+    boolean isSame =
+        topic.name().equals(laterTopic.name())
+            && (!topic.hasReader() || topic.cluster().equals(laterTopic.cluster()));
+    return isSame
+        || (laterTopic.generation() < topic.generation()
+            && laterTopic.lastEndTime() <= topic.lastEndTime());
   }
 
   /** Removes the entries that have ended, and gives each stream with a topic change its source. */

@@ -13,6 +13,8 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A cold copy cannot know the changes that its stream with a topic got later. */
 class ColdCopyTopicTest {
@@ -63,6 +65,34 @@ class ColdCopyTopicTest {
     startNodes(List.of(1));
 
     assertThat(findWaitReason("logins")).contains("cold copy");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, latest, true", "true, earliest, false", "false, latest, false"})
+  void repeatedLatestStartIsReported(boolean isRestored, String start, boolean isReported)
+      throws IOException {
+    if (isRestored) {
+      restoreBackup();
+    }
+    startNodes(fixture.listNodeIds());
+    String pipeline = "streams: {refunds: {topic: {cluster: main, name: b, start: %s}}}";
+
+    test.applyPipeline(1, pipeline.formatted(start));
+
+    assertThat(hasRestoreSource("refunds")).isEqualTo(isReported);
+    assertThat(findWaitReason("refunds")).isNull();
+    test.runCommand(1, new AdminCommand.AcceptRestoreLoss("refunds"));
+    test.applyPipeline(1, pipeline.formatted(start).replace("{topic", "{fields: {fee: long}, topic"));
+    assertThat(hasRestoreSource("refunds")).isFalse();
+  }
+
+  private boolean hasRestoreSource(String streamName) {
+    return test.cluster
+        .getNewestMetadata()
+        .catalog()
+        .findStream(streamName)
+        .sources()
+        .contains(LaterChanges.SOURCE_NAME);
   }
 
   private void restoreBackup() throws IOException {

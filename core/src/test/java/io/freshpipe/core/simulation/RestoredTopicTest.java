@@ -169,6 +169,35 @@ class RestoredTopicTest {
     assertThat(readCatalog(newerId).getLaterChanges()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"a, false", "c, false", "d, true"})
+  void replacementWithALowerGenerationKeepsItsChanges(String topic, boolean hasTopicChange)
+      throws IOException {
+    applyStream(original, "payments", formatTopic("a"));
+    String olderId = createBackup(original);
+    applyStream(original, "payments", formatTopic("b"));
+    applyStream(original, "payments", formatTopic("c"));
+    String newerId = createBackup(original);
+    StoreFixture replacement = restoreCluster(olderId);
+    ClusterHistory history = replacement.test.cluster.getNewestMetadata().history();
+    store
+        .openRepository()
+        .setRole(ObjectKey.formatId(history.ids().getFirst()), RestoreRole.REPLACEMENT);
+    // Each simulated cluster has its own clock, and the changes must follow the original's.
+    while (replacement.test.timeline.getWallMillis() < original.test.timeline.getWallMillis()) {
+      replacement.runSeconds(1);
+    }
+    applyStream(replacement, "payments", "fields: {fee: long}, " + formatTopic(topic));
+
+    assertThat(readCatalog(newerId).getLaterChanges())
+        .hasEntrySatisfying(
+            "payments",
+            changes -> {
+              assertThat(changes.names()).contains("fee");
+              assertThat(changes.hasTopicChange()).isEqualTo(hasTopicChange);
+            });
+  }
+
   @Test
   void sourceWithoutLaterChangesStaysUntilItsLossIsAccepted() throws IOException {
     String id = createBackup(original);

@@ -24,6 +24,9 @@ public record LaterChanges(
   public static final LaterChanges UNKNOWN =
       new LaterChanges(List.of(), false, 0, Long.MAX_VALUE, false, /* isUnknown= */ true);
 
+  public static final LaterChanges TOPIC_CHANGE =
+      new LaterChanges(List.of(), false, 0, Long.MAX_VALUE, /* hasTopicChange= */ true, false);
+
   /**
    * The entry in {@link StreamSchema#sources} for {@code hasTopicChange}. Nothing reports for it,
    * so the views are stale with any topic or none. The name is valid in {@code retired_sources},
