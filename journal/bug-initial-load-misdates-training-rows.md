@@ -10,4 +10,8 @@ By default, old events were evaluated at their load time, with no mark.
 
 **Cost.** Feature level 4, and one more metadata version for each topic with `start: earliest`. Other producers' events in the range count as imported too; their views were stale.
 
-**Test.** `PartitionScanTest.evaluatesTheEventsOfAnEndedInitialLoadAtTheirOwnTimes`, `TopicSimulationTest.storesWhenTheInitialLoadEnded` and `TopicIntegrationTest.countsAndEvaluatesALoadedRecordAsIfItHadBeenReadLive`.
+**A defect of that fix,** found by an independent tester (a model). The range began at the time of the `apply`, but replicas serve without the topic until the catalog reaches them.
+So decisions of the first 20 to 100 ms were `FRESH`, and their rows saw the backlog. The reader that stores the topic's first state now adds the time of a new barrier, and the end of the load makes that its start.
+No write precedes that state. A replica that gets the catalog even later than this reader has reached Kafka can still answer inside the range.
+
+**Test.** `TopicLoadsTest`, `TopicSimulationTest.storesATimeBeforeTheFirstWriteOfTheInitialLoad`, `PartitionScanTest.evaluatesTheEventsOfAnEndedInitialLoadAtTheirOwnTimes`, `TopicSimulationTest.storesWhenTheInitialLoadEnded` and `TopicIntegrationTest.countsAndEvaluatesALoadedRecordAsIfItHadBeenReadLive`.

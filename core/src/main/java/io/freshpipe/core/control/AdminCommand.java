@@ -74,8 +74,10 @@ public sealed interface AdminCommand {
 
   /**
    * Records the end of a topic's initial load. A reader's node sends it, from feature level 4 on.
+   *
+   * @param startTime replaces the time of the {@code apply} as the load's start, unless it is lower
    */
-  record EndTopicLoad(TopicKey key, long endTime) implements AdminCommand {}
+  record EndTopicLoad(TopicKey key, long startTime, long endTime) implements AdminCommand {}
 
   /** Discards the changes that a restore has recorded for a stream's topics. */
   record AcceptRestoreLoss(String stream) implements AdminCommand {}

@@ -34,7 +34,7 @@ final class TopicLoads {
               && earlier.getTopic().generation() == topic.generation()) {
             return topic;
           }
-          StreamTopic ended = topic.endLoad(timeMillis);
+          StreamTopic ended = topic.endLoad(/* minStartTime= */ 0, timeMillis);
           return topic.hasReader() && topic.start() == StreamTopic.Start.EARLIEST
               ? ended.openLoad(timeMillis)
               : ended;
@@ -62,7 +62,7 @@ final class TopicLoads {
             catalog,
             stream ->
                 TopicKey.of(stream).equals(command.key())
-                    ? stream.getTopic().endLoad(command.endTime())
+                    ? stream.getTopic().endLoad(command.startTime(), command.endTime())
                     : stream.getTopic());
     return new CommandEffect(
         AdminResult.of(AdminResult.Status.OK, "the initial load has ended"),

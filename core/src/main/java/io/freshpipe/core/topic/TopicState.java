@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     are missing or unusable
  * @param loadEndTime the latest cluster time at which a reader finished its share of the initial
  *     load
+ * @param loadStartTime a cluster time before every write of the initial load, or 0
  */
 public record TopicState(
     TopicKey key,
@@ -26,7 +27,8 @@ public record TopicState(
     Map<Integer, TopicPosition> positions,
     @Nullable String loss,
     List<Integer> acceptedSchemaIds,
-    long loadEndTime) {
+    long loadEndTime,
+    long loadStartTime) {
   // No Kafka topic has this id.
   private static final String UNKNOWN_START_ID = "unknown";
   private static final String UNKNOWN_START_LOSS =
@@ -56,7 +58,7 @@ public record TopicState(
       Map<Integer, LoadRange> loadRanges,
       Map<Integer, TopicPosition> positions,
       @Nullable String loss) {
-    this(key, topicId, loadRanges, positions, loss, List.of(), 0);
+    this(key, topicId, loadRanges, positions, loss, List.of(), 0, 0);
   }
 
   /** Returns the state of a topic that may have started at offsets which a backup lacks. */
@@ -107,16 +109,16 @@ public record TopicState(
                   : Collections.max(List.of(stored, position));
           merged.put(partition, newest.raiseMinSendTime(position.minSendTime()));
         });
-    return new TopicState(key, topicId, loadRanges, merged, loss, acceptedSchemaIds, loadEndTime);
+    return new TopicState(key, topicId, loadRanges, merged, loss, acceptedSchemaIds, loadEndTime, loadStartTime);
   }
 
   TopicState withLoss(@Nullable String newLoss) {
     return new TopicState(
-        key, topicId, loadRanges, positions, newLoss, acceptedSchemaIds, loadEndTime);
+        key, topicId, loadRanges, positions, newLoss, acceptedSchemaIds, loadEndTime, loadStartTime);
   }
 
   TopicState withoutPartitions() {
-    return new TopicState(key, topicId, Map.of(), Map.of(), loss, acceptedSchemaIds, loadEndTime);
+    return new TopicState(key, topicId, Map.of(), Map.of(), loss, acceptedSchemaIds, loadEndTime, loadStartTime);
   }
 
   TopicState acceptSchemaIds(List<Integer> ids) {
@@ -127,7 +129,7 @@ public record TopicState(
         positions,
         loss,
         Stream.concat(acceptedSchemaIds.stream(), ids.stream()).distinct().toList(),
-        loadEndTime);
+        loadEndTime, loadStartTime);
   }
 
   TopicState raiseLoadEndTime(long timeMillis) {
@@ -138,7 +140,12 @@ public record TopicState(
         positions,
         loss,
         acceptedSchemaIds,
-        Math.max(loadEndTime, timeMillis));
+        Math.max(loadEndTime, timeMillis), loadStartTime);
+  }
+
+  public TopicState withLoadStartTime(long timeMillis) {
+    return new TopicState(
+        key, topicId, loadRanges, positions, loss, acceptedSchemaIds, loadEndTime, timeMillis);
   }
 
   /** Returns whether every record of the initial load is stored. */

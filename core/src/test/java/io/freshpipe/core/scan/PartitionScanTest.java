@@ -157,7 +157,7 @@ class PartitionScanTest {
         .isInstanceOf(IOException.class)
         .hasMessageContaining("initial load");
 
-    setTopic(loading.endLoad(START_TIME + 2000));
+    setTopic(loading.endLoad(0, START_TIME + 2000));
     List<ScanRow> rows = scanReplicas(query);
     assertThat(rows).hasSizeGreaterThan(300);
     for (ScanRow row : rows) {

@@ -86,12 +86,12 @@ public record StreamTopic(
   }
 
   /** Ends the open load, if any. One that ends before its start had no record, and is removed. */
-  public StreamTopic endLoad(long endTime) {
+  public StreamTopic endLoad(long minStartTime, long endTime) {
     if (!hasOpenLoad()) {
       return this;
     }
     List<Load> newLoads = new ArrayList<>(loads);
-    long startTime = newLoads.remove(loads.size() - 1).startTime();
+    long startTime = Math.max(minStartTime, newLoads.remove(loads.size() - 1).startTime());
     if (startTime <= endTime) {
       newLoads.add(new Load(startTime, endTime));
     }

@@ -101,10 +101,20 @@ final class ReaderStartup {
     if (stored != null && !isComplete) {
       loss = stored.topicId().isEmpty() ? stored.loss() : stored.describeReplacementLoss();
     }
-    return submitStart(
-        context,
-        new TopicState(context.key(), ends.topicId(), ranges, positions, loss),
-        stored == null ? null : stored.topicId());
+    TopicState state = new TopicState(context.key(), ends.topicId(), ranges, positions, loss);
+    if (stored != null) {
+      return submitStart(
+          context, state.withLoadStartTime(stored.loadStartTime()), stored.topicId());
+    } else if (!context.host().hasOpenLoad()) {
+      return submitStart(context, state, null);
+    }
+    // No reader writes before a state is stored, so the barrier precedes the whole load.
+    return context
+        .host()
+        .fetchBarrier()
+        .thenComposeAsync(
+            barrier -> submitStart(context, state.withLoadStartTime(barrier.clusterMillis()), null),
+            context.thread());
   }
 
   private static CompletableFuture<TopicState> submitStart(

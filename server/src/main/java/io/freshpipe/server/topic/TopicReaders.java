@@ -174,7 +174,7 @@ public final class TopicReaders {
       stored.endCommand =
           services
               .gateway()
-              .submitCommand(new AdminCommand.EndTopicLoad(state.key(), state.loadEndTime()));
+              .submitCommand(new AdminCommand.EndTopicLoad(state.key(), state.loadStartTime(), state.loadEndTime()));
     }
   }
 

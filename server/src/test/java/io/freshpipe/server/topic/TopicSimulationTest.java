@@ -331,6 +331,19 @@ class TopicSimulationTest {
   }
 
   @Test
+  void storesATimeBeforeTheFirstWriteOfTheInitialLoad() {
+    long applyMillis = time.getMillis();
+    startSimulation(1, false);
+    time.runFor(2000);
+    long slackMillis = time.getMillis();
+    host.hasSlack = true;
+    time.runFor(4000);
+
+    assertThat(host.store.listStates().getFirst().loadStartTime())
+        .isStrictlyBetween(applyMillis, slackMillis);
+  }
+
+  @Test
   void storesWhenTheInitialLoadEnded() {
     startSimulation(1, false);
     time.runFor(2000);
