@@ -109,16 +109,25 @@ public record TopicState(
                   : Collections.max(List.of(stored, position));
           merged.put(partition, newest.raiseMinSendTime(position.minSendTime()));
         });
-    return new TopicState(key, topicId, loadRanges, merged, loss, acceptedSchemaIds, loadEndTime, loadStartTime);
+    return new TopicState(
+        key, topicId, loadRanges, merged, loss, acceptedSchemaIds, loadEndTime, loadStartTime);
   }
 
   TopicState withLoss(@Nullable String newLoss) {
     return new TopicState(
-        key, topicId, loadRanges, positions, newLoss, acceptedSchemaIds, loadEndTime, loadStartTime);
+        key,
+        topicId,
+        loadRanges,
+        positions,
+        newLoss,
+        acceptedSchemaIds,
+        loadEndTime,
+        loadStartTime);
   }
 
   TopicState withoutPartitions() {
-    return new TopicState(key, topicId, Map.of(), Map.of(), loss, acceptedSchemaIds, loadEndTime, loadStartTime);
+    return new TopicState(
+        key, topicId, Map.of(), Map.of(), loss, acceptedSchemaIds, loadEndTime, loadStartTime);
   }
 
   TopicState acceptSchemaIds(List<Integer> ids) {
@@ -129,7 +138,8 @@ public record TopicState(
         positions,
         loss,
         Stream.concat(acceptedSchemaIds.stream(), ids.stream()).distinct().toList(),
-        loadEndTime, loadStartTime);
+        loadEndTime,
+        loadStartTime);
   }
 
   TopicState raiseLoadEndTime(long timeMillis) {
@@ -140,7 +150,8 @@ public record TopicState(
         positions,
         loss,
         acceptedSchemaIds,
-        Math.max(loadEndTime, timeMillis), loadStartTime);
+        Math.max(loadEndTime, timeMillis),
+        loadStartTime);
   }
 
   public TopicState withLoadStartTime(long timeMillis) {

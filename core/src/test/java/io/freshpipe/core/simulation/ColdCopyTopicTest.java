@@ -82,7 +82,8 @@ class ColdCopyTopicTest {
     assertThat(hasRestoreSource("refunds")).isEqualTo(isReported);
     assertThat(findWaitReason("refunds")).isNull();
     test.runCommand(1, new AdminCommand.AcceptRestoreLoss("refunds"));
-    test.applyPipeline(1, pipeline.formatted(start).replace("{topic", "{fields: {fee: long}, topic"));
+    test.applyPipeline(
+        1, pipeline.formatted(start).replace("{topic", "{fields: {fee: long}, topic"));
     assertThat(hasRestoreSource("refunds")).isFalse();
   }
 

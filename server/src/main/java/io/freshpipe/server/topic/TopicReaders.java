@@ -174,7 +174,9 @@ public final class TopicReaders {
       stored.endCommand =
           services
               .gateway()
-              .submitCommand(new AdminCommand.EndTopicLoad(state.key(), state.loadStartTime(), state.loadEndTime()));
+              .submitCommand(
+                  new AdminCommand.EndTopicLoad(
+                      state.key(), state.loadStartTime(), state.loadEndTime()));
     }
   }
 
