@@ -15,8 +15,4 @@ A row and its lagged alias have slots with one hash, so `discardRecord` now remo
 **Cost.** An entry of aliases can have a lag, which needs feature level 4. A rekey writes one more record for each backfill row that has a live copy, as a key from the start does. Its time was not measured.
 
 **Tests.** `RekeyLimitsTest.reusedIdCountsAfter*`, `RekeyResendsTest.resendWindowsOutlastTheRekey` and `RecentIdsTest.discardingALaggedAliasKeepsItsBackfillRow`.
-In 6,000 random histories with exact resends, restarts and killed nodes, 411 answers differed from those of a stream that always had the key, and 74 after the fix. All 74 are of erased keys. One of them is new, and in it only the other stream's answer changed.
-
-## Open
-
-- **An id of an erased key that is reused for minutes.** The 74 answers were not analyzed. The answer of the stream that always had the key also varied between two builds, so it is no oracle for them. A masked alias's copy still has the log append time of the rekey.
+In 6,000 random histories with exact resends, restarts and killed nodes, 411 answers differed from those of a stream that always had the key, and 74 after the fix. All 74 are of [erased keys](bug-erased-id-is-reused.md). One of them is new, and in it only the other stream's answer changed.

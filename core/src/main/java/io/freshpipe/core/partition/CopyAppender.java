@@ -35,12 +35,12 @@ final class CopyAppender {
   private final RecordEraser eraser;
   private final RecordEraser batchEraser;
   private final MaskedAliases maskedAliases;
-  private final boolean allowsLaggedAliases;
+  private final boolean allowsAllLags;
   private final RecordCursor record = new RecordCursor();
 
   CopyAppender(PartitionLog log, PartitionHost host, OrderCaps orderCaps, PendingWrite write) {
     this.write = write;
-    allowsLaggedAliases = host.getFeatureLevel() >= FeatureLevels.FOURTH;
+    allowsAllLags = host.getFeatureLevel() >= FeatureLevels.FOURTH;
     eraser = RecordEraser.forAllErasures(host.getCatalog());
     Erasures erasures = host.getCatalog().getErasures();
     batchEraser = RecordEraser.forCollectedBatch(host.getCatalog());
@@ -98,7 +98,7 @@ final class CopyAppender {
     long maxResendTime =
         Math.max(
             RecordTimes.computeMaxCopyTime(record.getTimeMillis()),
-            origin.logAppendTime() + ErasedIdSelector.WINDOW_MILLIS);
+            origin.isBackfill() ? 0 : origin.logAppendTime() + ErasedIdSelector.WINDOW_MILLIS);
     return batchEraser.eraseLogRecord(record, origin.logAppendTime()) != null
         && maskedAliases
             .erasures()
@@ -117,15 +117,11 @@ final class CopyAppender {
     }
     write.duplicates.checkRecord(index, recentCopy, entry.logAppendTime, write.request, false);
     if (origin.kind().isAlias() && (stored == null || !stored.hasExactLiveCopy())) {
-      if (allowsLaggedAliases && !origin.kind().matchesOnlyItsTime()) {
-        addLaggedAlias(copy, origin);
-      } else {
-        addAlias(copy, origin);
-      }
+      addAlias(copy, origin);
     }
   }
 
-  /** An alias gets its entry's log append time, which the erasure does not cover. */
+  /** A retry's alias gets its entry's log append time, which the erasure does not cover. */
   private void appendMaskedAlias(int index, RecordOrigin origin) {
     RecordCursor masked = Objects.requireNonNull(maskedAliases.maskRecord(record));
     recentIds.selectIdentity(masked);
@@ -141,7 +137,9 @@ final class CopyAppender {
 
   private void addAlias(RecordCursor copy, RecordOrigin origin) {
     RecordKind kind = origin.kind();
-    if (kind.matchesOnlyItsTime() || origin.logAppendTime() > computeMaxExpiredTime()) {
+    if (allowsAllLags && !kind.matchesOnlyItsTime()) {
+      addLaggedAlias(copy, origin);
+    } else if (kind.matchesOnlyItsTime() || origin.logAppendTime() > computeMaxExpiredTime()) {
       recentIds.addAlias(record.getTimeMillis(), entry.logAppendTime, kind);
       entry.addAlias(copy, kind);
     }
@@ -156,17 +154,18 @@ final class CopyAppender {
 
   private void addEvent(RecordCursor copy, RecordOrigin origin, boolean isErased) {
     long leadMillis = entry.selectCopyLead(origin, isErased);
-    // Only a live copy can keep the log append time by which its erasure covers it.
-    boolean isBackfill = origin.isBackfill() && !isErased;
+    // An erased row keeps the log append time by which its erasure covers it. Before feature level
+    // 4, only a live record can.
+    boolean isBackfill = origin.isBackfill() && (allowsAllLags || !isErased);
     long logAppendTime =
-        isBackfill ? entry.logAppendTime : selectLogAppendTime(origin, isErased, leadMillis);
+        isBackfill && !isErased ? entry.logAppendTime : selectLogAppendTime(origin, isErased, leadMillis);
     recentIds.selectOffset(entry.getNextOffset(), logAppendTime == entry.logAppendTime);
-    if (logAppendTime < entry.logAppendTime) {
+    if (!isBackfill && logAppendTime < entry.logAppendTime) {
       recentIds.addLaggedRecord(
           record.getTimeMillis(), logAppendTime, entry.logAppendTime, RecordKind.EVENT);
     } else {
       recentIds.addRecord(
-          record.getTimeMillis(), !isBackfill, logAppendTime, RecordBatch.NO_BATCH_ID);
+          record.getTimeMillis(), !isBackfill, entry.logAppendTime, RecordBatch.NO_BATCH_ID);
     }
     entry.addCopy(copy, isBackfill, logAppendTime, leadMillis);
   }

@@ -36,7 +36,7 @@ final class IdLoadTask implements SlicedTask<RecentIds> {
         if (!keys.containsKeyOf(cursor)) {
           continue;
         }
-        if (batch.hasLag()) {
+        if (batch.hasLag() && !batch.backfill()) {
           ids.selectOffset(batch.firstOffset() + i, /* hasExactTime= */ false);
           ids.selectIdentity(cursor);
           ids.addLaggedRecord(

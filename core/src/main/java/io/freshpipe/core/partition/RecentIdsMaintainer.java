@@ -137,7 +137,7 @@ final class RecentIdsMaintainer {
     while (ids != null && cursor.next()) {
       ids.selectIdentity(cursor);
       ids.discardRecord(cursor.getTimeMillis(), cursor.isAlias());
-      if (RecentIds.hasTwoSlots(
+      if (!batch.backfill() && RecentIds.hasTwoSlots(
           cursor.getTimeMillis(), batch.recordLogAppendTime(), batch.logAppendTime())) {
         ids.discardRecord(cursor.getTimeMillis(), cursor.isAlias());
       }

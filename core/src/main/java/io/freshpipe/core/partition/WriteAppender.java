@@ -201,6 +201,7 @@ final class WriteAppender {
       return isErased;
     }
     StoredCopy unmaskedCopy = recentIds.findCopy(eventTime, isLive, entry.logAppendTime);
+    boolean isInUnmaskedWindow = recentIds.isInResendWindow(entry.logAppendTime);
     recentIds.selectIdentity(masked);
     StoredCopy copy =
         StoredCopy.selectClosest(
@@ -209,22 +210,22 @@ final class WriteAppender {
     if (copy == null && !isErased) {
       return false;
     }
+    StoredCopy firstCopy = write.duplicates.selectCopy(recordIndex, unmaskedCopy);
     if (!isErased) {
       // A masked alias may itself be the resend of a later event, which the log then has.
-      StoredCopy firstCopy = write.duplicates.selectCopy(recordIndex, unmaskedCopy);
       if (firstCopy == null) {
         log.getErasedIds().addMaskedDuplicate(cursor);
       } else {
         log.getErasedIds().addDuplicate(cursor, entry.logAppendTime, firstCopy);
       }
     }
-    copy = StoredCopy.selectClosest(copy, unmaskedCopy);
+    copy = StoredCopy.selectClosest(copy, firstCopy);
     boolean isStored = copy != null && copy.hasExactLiveCopy();
     if (isLive && !isStored) {
       RecordKind kind =
           RecordKind.selectAliasKind(
               false,
-              (copy != null && copy.isInResendWindow())
+              isInUnmaskedWindow || (copy != null && copy.isInResendWindow())
                   || recentIds.isInResendWindow(entry.logAppendTime));
       recentIds.addAlias(eventTime, entry.logAppendTime, kind);
       entry.addAlias(masked, kind);

@@ -218,16 +218,19 @@ class RekeyLimitsTest {
     assertThat(readAmounts()).isEqualTo(List.of(1L, 2L));
   }
 
-  @Test
-  void retryOfTheLiveCopyOfAnErasedRowDoesNotCount() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10_000})
+  void retryOfTheLiveCopyOfAnErasedRowDoesNotCount(int leadMillis) {
     startCluster(3, 1);
     test.applyPipeline(
         1, "streams: {logins: {retention: 35d, fields: {ip: string}, keys: {ip: ip}}}");
-    writeRow(1, Map.of("card", "c"));
+    // Only a row whose copy can follow the erasure is stored under the added key.
+    Map<String, ?> row = Map.of("card", "c", "event_time", startTime + leadMillis);
+    writeRow(1, row);
     test.runCommand(1, new AdminCommand.Erase("ip", "ip-1", false, 1, 2));
     test.timeline.runFor(130 * SECOND);
     addKeyAndReadAmounts();
-    writeEvent(1, Map.of("card", "c"));
+    writeEvent(1, row);
 
     writeEvent(1, Map.of("card", "c", "event_time", test.timeline.getWallMillis()));
 
