@@ -34,11 +34,17 @@ starts again. That needs a way to discard all of the key's records, since they m
 A shorter limit is no fix either. Between a leader's last write without the key and its first with it, the last copies of all other partitions must be stored, and their delay has no bound.
 Ending the hold earlier only means that a slow cluster never ends its rekey.
 
-**Other streams.** The simulator found that a held write also delays its client's writes to other streams, since a partition's batches have one order. HTTP and Kafka producers share their node's client.
-A leader could defer the held records as it does for a lookup, but a client defers by key, so the same card's other streams would still wait. That was not attempted.
+**Other streams.** The simulator found that a held write also delayed its client's writes to other streams, since a partition's batches have one order. HTTP and Kafka producers share their node's client.
+**Fixed** for other keys. A leader now refuses a held write after 100 ms instead of 1 s. If records of other streams wait, the client then sends the rekeyed stream's records through its deferred writers.
+A write that times out thus also names the hold, as does the status.
 
-**Tests.** `RekeyLimitsTest.holdEndsWithoutAMetadataQuorum`, `writeWithAShortTimeoutSucceedsDuringTheLastCopies` and `holdDelaysNoWriteOfAnotherStream` are expected failures.
+The cost is that a write can be in its backoff, of up to 200 ms, when a long hold ends. Decisions keep their own writers, of which a partition has 32.
+
+A later write of the same key still waits. A client appends a key's events in the order of the calls, whatever their streams, so that write cannot be appended before the held one.
+
+**Tests.** `RekeyLimitsTest.holdEndsWithoutAMetadataQuorum`, `writeWithAShortTimeoutSucceedsDuringTheLastCopies` and, for the same key, `holdDelaysNoWriteOfAnotherStream` are expected failures.
+`holdDelaysNoWriteOfAnotherStreamAndKey` and `holdKeepsTheOrderOfAKeysEventsAcrossStreams` show the fix.
 
 Checked by a review (a model): the argument holds for this protocol, after a leader's last report. It does not show that the outage is unavoidable, since staging or a veto would remove or shorten it.
 
-A review (a model) found that the argument against a shorter limit holds for this protocol only, and that none covers the delay of other streams.
+A review (a model) found that the argument against a shorter limit holds for this protocol only.

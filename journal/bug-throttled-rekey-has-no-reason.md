@@ -8,4 +8,6 @@
 
 **Fix.** A node's report on a rekey has the reason of its last throttled backfill write, for 5 s. Earlier releases ignore that optional component.
 
+A scan that lacks slack or heap was not reported either, nor was the hold. The same report now has the scan's reason, and the status names the hold.
+
 **Test.** `RekeyStatusTest`.

@@ -4,6 +4,7 @@ import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 
 import io.freshpipe.client.routing.NodeQueues.NodeQueue;
 import io.freshpipe.client.routing.WriteOperation.PendingRecord;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.NodeAddress;
@@ -60,6 +61,8 @@ final class PartitionWriter {
   // Shorter than an election timeout, so that a new leader is found no later.
   private static final long MAX_ACKNOWLEDGMENT_GAP_NANOS = 200 * MILLISECOND;
   private static final long MAX_UNPROBED_NANOS = 2000 * MILLISECOND;
+  // Longer than the time between two refusals of a batch that a rekey holds.
+  private static final long REKEY_HOLD_NANOS = 500 * MILLISECOND;
   private static final String NO_RESPONSE = "no response from the leader";
 
   // The queue in which the next attempt waits.
@@ -87,6 +90,8 @@ final class PartitionWriter {
   private int leaderId;
   private long backoff;
   private boolean isActive;
+  // Until then, the records of streams that are being rekeyed are deferred.
+  private long rekeyHoldEndsAt = Scheduler.DISTANT_PAST;
 
   // Halved while the leader refuses batches as invalid, until the invalid record is alone.
   private int maxBatchRecords;
@@ -530,6 +535,7 @@ final class PartitionWriter {
     int maxRecordCount = isPaced ? Math.min(maxBatchRecords, maxBacklogRecords) : maxBatchRecords;
     int unpacedCount = 0;
     DeferredKeys.BatchKeys batchKeys = new DeferredKeys.BatchKeys(records);
+    boolean hasRekeyHold = context.scheduler().getNow() < rekeyHoldEndsAt;
     while (!queuedRecords.isEmpty()
         && byteCount < targetBytes
         && records.size() < maxRecordCount
@@ -545,8 +551,13 @@ final class PartitionWriter {
         continue;
       }
       boolean isUnpaced = mainWriter == null && record.isBacklog;
-      if (isUnpaced && !batchKeys.containsKeyOf(record)) {
+      boolean isHeld = hasRekeyHold && isRekeying(record);
+      if ((isUnpaced || isHeld) && !batchKeys.containsKeyOf(record)) {
         deferredKeys.deferRecord(record);
+      } else if (isHeld) {
+        // It must not overtake its key's record in this batch.
+        queuedRecords.addFirst(record);
+        break;
       } else if (record.prepareAttempt(table)) {
         unpacedCount += isUnpaced ? 1 : 0;
         records.add(record);
@@ -759,6 +770,8 @@ final class PartitionWriter {
             }
             sizer.recordRefusal(sentBatch.bytes.length);
             dissolveBatch(sentBatch);
+          } else if (profile.equals(WriteRouter.LIVE)) {
+            deferRekeyingStreams(sentBatch);
           }
         }
       }
@@ -778,6 +791,37 @@ final class PartitionWriter {
         }
       }
     }
+  }
+
+  /**
+   * A leader refuses a whole batch while a rekey holds one of its streams. That stream's records
+   * are then sent apart from the other streams', for as long as the refusals last.
+   */
+  private void deferRekeyingStreams(Batch refusedBatch) {
+    long now = context.scheduler().getNow();
+    if (refusedBatch.records.stream().noneMatch(this::isRekeying)) {
+      return;
+    }
+    if (mainWriter != null) {
+      if (now < mainWriter.rekeyHoldEndsAt) {
+        mainWriter.rekeyHoldEndsAt = now + REKEY_HOLD_NANOS;
+      }
+    } else if (!Stream.concat(refusedBatch.records.stream(), queuedRecords.stream())
+        .allMatch(this::isRekeying)) {
+      rekeyHoldEndsAt = now + REKEY_HOLD_NANOS;
+      requeueRecords(refusedBatch);
+      startNextBatch();
+    }
+  }
+
+  private boolean isRekeying(PendingRecord record) {
+    StreamSchema stream =
+        context
+            .routing()
+            .getTable()
+            .catalog()
+            .findStream(record.getEvent().getFingerprint().streamId());
+    return stream != null && stream.countWrittenKeys() < stream.keys().size();
   }
 
   private void startBackoff() {

@@ -87,7 +87,14 @@ public final class RekeyCoordinator {
                 key.entity(),
                 (int) (100 * progress.computeFraction()),
                 progress.countEvents(),
-                progress.isHistoryCopied() ? "; catching up with the producers" : "");
+                describePhase(progress));
+  }
+
+  private static String describePhase(RekeyProgress progress) {
+    if (progress.holdsWrites()) {
+      return "; holding the stream's writes for the last copies";
+    }
+    return progress.isHistoryCopied() ? "; catching up with the producers" : "";
   }
 
   /**

@@ -158,7 +158,9 @@ final class CopyAppender {
     // 4, only a live record can.
     boolean isBackfill = origin.isBackfill() && (allowsAllLags || !isErased);
     long logAppendTime =
-        isBackfill && !isErased ? entry.logAppendTime : selectLogAppendTime(origin, isErased, leadMillis);
+        isBackfill && !isErased
+            ? entry.logAppendTime
+            : selectLogAppendTime(origin, isErased, leadMillis);
     recentIds.selectOffset(entry.getNextOffset(), logAppendTime == entry.logAppendTime);
     if (!isBackfill && logAppendTime < entry.logAppendTime) {
       recentIds.addLaggedRecord(

@@ -36,7 +36,7 @@ public final class NodeLimits {
     lastThrottle = new Throttle(reason, nowNanos);
   }
 
-  /** Returns why the node has lately refused a backfill's or a rekey's write, or null. */
+  /** Returns why the node has lately refused a backfill write or delayed a scan, or null. */
   public @Nullable String findBackfillThrottleReason(long nowNanos) {
     Throttle throttle = lastThrottle;
     return throttle == null || nowNanos - throttle.nanos() > THROTTLE_RETENTION_NANOS

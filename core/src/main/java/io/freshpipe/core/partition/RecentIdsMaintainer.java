@@ -137,8 +137,9 @@ final class RecentIdsMaintainer {
     while (ids != null && cursor.next()) {
       ids.selectIdentity(cursor);
       ids.discardRecord(cursor.getTimeMillis(), cursor.isAlias());
-      if (!batch.backfill() && RecentIds.hasTwoSlots(
-          cursor.getTimeMillis(), batch.recordLogAppendTime(), batch.logAppendTime())) {
+      if (!batch.backfill()
+          && RecentIds.hasTwoSlots(
+              cursor.getTimeMillis(), batch.recordLogAppendTime(), batch.logAppendTime())) {
         ids.discardRecord(cursor.getTimeMillis(), cursor.isAlias());
       }
     }

@@ -210,7 +210,7 @@ public final class ResourceLimits {
     return null;
   }
 
-  void recordBackfillThrottle(String reason, long nowNanos) {
+  public void recordBackfillThrottle(String reason, long nowNanos) {
     node.recordBackfillThrottle(reason, nowNanos);
   }
 

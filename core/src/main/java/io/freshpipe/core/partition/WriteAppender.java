@@ -225,7 +225,8 @@ final class WriteAppender {
       RecordKind kind =
           RecordKind.selectAliasKind(
               false,
-              isInUnmaskedWindow || (copy != null && copy.isInResendWindow())
+              isInUnmaskedWindow
+                  || (copy != null && copy.isInResendWindow())
                   || recentIds.isInResendWindow(entry.logAppendTime));
       recentIds.addAlias(eventTime, entry.logAppendTime, kind);
       entry.addAlias(masked, kind);

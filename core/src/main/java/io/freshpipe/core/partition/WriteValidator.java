@@ -7,6 +7,7 @@ import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request.Write;
 import io.freshpipe.protocol.message.StreamFingerprint;
 import io.freshpipe.protocol.record.RecordCursor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -15,6 +16,9 @@ import java.util.function.Consumer;
  * client learns of the end at once.
  */
 final class WriteValidator {
+
+  /** A held write blocks its client's other streams, until a refusal tells the client why. */
+  private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final PartitionLog log;
   private final PartitionHost host;
@@ -148,7 +152,7 @@ final class WriteValidator {
   void releaseHeldWrites() {
     while (!heldWrites.isEmpty()
         && (!CatalogCheck.isHeldByRekey(host, heldWrites.getFirst().request)
-            || heldWrites.getFirst().hasTimedOut(host.getNowNanos()))) {
+            || host.getNowNanos() - heldWrites.getFirst().arrivalNanos > MAX_HOLD_NANOS)) {
       forwardWrite(heldWrites.removeFirst());
     }
   }

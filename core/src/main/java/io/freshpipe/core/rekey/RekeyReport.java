@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param passMillis for each partition, how long the last pass over its newest events took. The
  *     phase {@code FINISHING} has one pass, so a partition has a value only once it lacks no copy
  * @param failure why its last copy failed, or null
- * @param throttleReason why the node has lately refused copies, or null
+ * @param throttleReason why the node has lately refused copies or delayed a scan, or null
  */
 public record RekeyReport(
     int streamId,

@@ -35,6 +35,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class ScanService {
   private static final Logger LOGGER = LoggerFactory.getLogger(ScanService.class);
+  private static final String NO_HEAP_REASON = "other scans use its share of the heap";
+  private static final String NO_SLACK_REASON = "it has no slack in the freshness budget";
   private static final int JOB_ID = Integer.MAX_VALUE;
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
   private static final long PROOF_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -89,8 +91,8 @@ public final class ScanService {
       if (!isExempt
           && heap.getUsedBytes() > 0
           && heap.getUsedBytes() + scanBytes > heap.computeLimitBytes()) {
-        return createFailure(
-            request, ErrorCode.OVERLOADED, "other scans use its share of the heap");
+        recordThrottle(NO_HEAP_REASON, request);
+        return createFailure(request, ErrorCode.OVERLOADED, NO_HEAP_REASON);
       }
       heap.addBytes(scanBytes);
       scansById.put(request.scanId(), opened);
@@ -143,16 +145,23 @@ public final class ScanService {
         + HEAP_BYTES_PER_QUERY_BYTE * request.query().length;
   }
 
+  /** The status of a rekey shows the reason. */
+  private void recordThrottle(String reason, Request.Scan request) {
+    host.getLimits().recordBackfillThrottle(describeRefusal(request, reason), host.getNowNanos());
+  }
+
+  private String describeRefusal(Request.Scan request, String reason) {
+    return "node %d cannot scan partition %d: %s"
+        .formatted(host.getNodeId(), request.partition(), reason);
+  }
+
   private Response createFailure(Request.Scan request, ErrorCode code, String reason) {
     return new Response.Failure(
         request.requestId(),
         code,
         NodeAddress.NO_NODE,
         host.getMetadataVersion(),
-        code == ErrorCode.INVALID_REQUEST
-            ? reason
-            : "node %d cannot scan partition %d: %s"
-                .formatted(host.getNodeId(), request.partition(), reason));
+        code == ErrorCode.INVALID_REQUEST ? reason : describeRefusal(request, reason));
   }
 
   /**
@@ -218,7 +227,11 @@ public final class ScanService {
 
     Response takePage(Request.Scan poll, PartitionLog log) {
       pollNanos = host.getNowNanos();
-      lastSlackNanos = !needsSlack || host.getLimits().hasSlack() ? pollNanos : lastSlackNanos;
+      if (!needsSlack || host.getLimits().hasSlack()) {
+        lastSlackNanos = pollNanos;
+      } else {
+        recordThrottle(NO_SLACK_REASON, request);
+      }
       if (task == null && request.partitionCount() < host.getPartitionCount()) {
         hasEnded = true;
         return createFailure(
@@ -266,7 +279,7 @@ public final class ScanService {
           > (task.hasStarted ? STARTED_SLACK_TIMEOUT_NANOS : UNSTARTED_SLACK_TIMEOUT_NANOS)) {
         // The client continues at the next replica.
         hasEnded = true;
-        return createFailure(poll, ErrorCode.OVERLOADED, "it has no slack in the freshness budget");
+        return createFailure(poll, ErrorCode.OVERLOADED, NO_SLACK_REASON);
       }
       return createFailure(poll, ErrorCode.THROTTLED, "the next page is not ready");
     }

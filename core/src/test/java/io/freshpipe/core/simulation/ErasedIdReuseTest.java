@@ -64,12 +64,16 @@ class ErasedIdReuseTest {
     writeRow();
     writeFirstEvent();
     IntStream.range(0, 50)
-        .forEach(id -> writeEvent(Map.of("event_id", id, "event_time", startTime, "card", "d", "ip", "j")));
+        .forEach(
+            id ->
+                writeEvent(
+                    Map.of("event_id", id, "event_time", startTime, "card", "d", "ip", "j")));
     eraseKey("ip", "i");
     test.timeline.runFor(100 * SECOND);
     test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 20));
     test.waitUntil(
-        () -> fixture.findKey().progress() != null && fixture.findKey().progress().countEvents() > 0);
+        () ->
+            fixture.findKey().progress() != null && fixture.findKey().progress().countEvents() > 0);
     // The batch follows the rekey, and thus the end of the window.
     test.runCommand(1, new AdminCommand.Pause("ips", 1));
     test.timeline.runFor(40 * SECOND);
@@ -103,7 +107,8 @@ class ErasedIdReuseTest {
           client,
           STREAM,
           IntStream.range(0, 1000)
-              .<Map<String, ?>>mapToObj(id -> Map.of("event_id", id, "event_time", time, "card", "d"))
+              .<Map<String, ?>>mapToObj(
+                  id -> Map.of("event_id", id, "event_time", time, "card", "d"))
               .toList());
       test.timeline.runFor(140 * SECOND);
     }
@@ -136,7 +141,6 @@ class ErasedIdReuseTest {
     }
     assertThat(amounts).isEqualTo(List.of(2L));
   }
-
 
   private void restartNodes() {
     test.cluster.getMachines().forEach(SimulatedMachine::killProcess);

@@ -9,6 +9,7 @@ import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.node.Fault;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -290,30 +292,41 @@ class RekeyLimitsTest {
   }
 
   @Test
+  void holdDelaysNoWriteOfAnotherStreamAndKey() throws TimeoutException {
+    writeLoginsDuringAHold("other");
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "A client's batches for a partition have the records of all streams, in one order",
+      value = "A key's events from one client are appended in order, also across streams",
       withExceptions = TimeoutException.class)
   void holdDelaysNoWriteOfAnotherStream() throws TimeoutException {
-    startCluster(3, 1);
-    test.applyPipeline(
-        1, "streams: {logins: {retention: 35d, fields: {card: string}, keys: {card: card}}}");
-    fixture.areLastCopiesStalled = true;
-    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 0));
+    writeLoginsDuringAHold("c");
+  }
 
+  @Test
+  void holdKeepsTheOrderOfAKeysEventsAcrossStreams() {
+    startStalledRekeyBesideLogins();
+    Random random = new Random(1);
+    Map<String, List<List<WriteResult>>> resultsByCard = new HashMap<>();
     for (int count = 0; count < 1000; count++) {
-      Map<String, ?> event = Map.of("event_id", "e" + count, "event_time", startTime, "card", "c");
-      test.startWrite(client, STREAM, List.of(event));
-      List<WriteResult> results =
-          test.startWrite(
-              client,
-              "logins",
-              List.of(event),
-              WriteOptions.DEFAULT.withTimeout(Duration.ofMillis(500)));
-      test.waitUntil(() -> !results.isEmpty());
-      if (!results.getFirst().isAcknowledged()) {
-        assertThat(fixture.isInPhase(Phase.FINISHING)).isTrue();
-        throw new TimeoutException(results.getFirst().error());
-      }
+      String card = "c" + random.nextInt(50);
+      Map<String, ?> event =
+          Map.of("event_id", count, "event_time", startTime, "card", card, "ip", "ip-1");
+      resultsByCard
+          .computeIfAbsent(card, _ -> new ArrayList<>())
+          .add(test.startWrite(client, random.nextBoolean() ? STREAM : "logins", List.of(event)));
+      test.timeline.runFor(5 * Timeline.MILLISECOND);
+    }
+    fixture.areLastCopiesStalled = false;
+    test.waitUntilReady("ips", 1);
+
+    for (List<List<WriteResult>> results : resultsByCard.values()) {
+      test.waitUntil(() -> results.stream().noneMatch(List::isEmpty));
+      assertThat(results.stream().map(List::getFirst).toList())
+          .allMatch(result -> result.status() == WriteStatus.ACCEPTED)
+          .extracting(result -> result.offsets().get("card"))
+          .isSorted();
     }
   }
 
@@ -366,6 +379,41 @@ class RekeyLimitsTest {
     test.timeline.runFor(3 * SECOND);
 
     assertThat(test.readStatus(1).erasureWaitReason()).contains("rebuilding view ips", "no slack");
+  }
+
+  /** Each login follows a payment of the card {@code c}, and one of a new card. */
+  private void writeLoginsDuringAHold(String card) throws TimeoutException {
+    startStalledRekeyBesideLogins();
+    int heldCount = 0;
+    for (int count = 0; count < 1000; count++) {
+      for (String paymentCard : List.of("c", "c" + count)) {
+        test.startWrite(
+            client,
+            STREAM,
+            List.of(Map.of("event_id", count, "event_time", startTime, "card", paymentCard)));
+      }
+      List<WriteResult> results =
+          test.startWrite(
+              client,
+              "logins",
+              List.of(Map.of("event_id", count, "event_time", startTime, "card", card)),
+              WriteOptions.DEFAULT.withTimeout(Duration.ofMillis(500)));
+      test.waitUntil(() -> !results.isEmpty());
+      heldCount += fixture.isInPhase(Phase.FINISHING) ? 1 : 0;
+      if (!results.getFirst().isAcknowledged()) {
+        assertThat(fixture.isInPhase(Phase.FINISHING)).isTrue();
+        throw new TimeoutException(results.getFirst().error());
+      }
+    }
+    assertThat(heldCount).isGreaterThan(10);
+  }
+
+  private void startStalledRekeyBesideLogins() {
+    startCluster(3, 1);
+    test.applyPipeline(
+        1, "streams: {logins: {retention: 35d, fields: {card: string}, keys: {card: card}}}");
+    fixture.areLastCopiesStalled = true;
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 0));
   }
 
   private WriteResult writeWithTimeout(String card, Duration timeout) {
