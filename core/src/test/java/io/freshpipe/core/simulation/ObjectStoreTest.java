@@ -172,6 +172,20 @@ class ObjectStoreTest {
   }
 
   @Test
+  void corruptObjectIsNotEvictedWhileItsRepairFails() {
+    startCluster(true);
+    fixture.writeEvents(60);
+    fixture.runSeconds(60);
+    fixture.store.setCorruptionProbability(1);
+    fixture.store.listSegmentKeys().forEach(key -> fixture.store.objects.files.corruptByte(key, 3));
+    fixture.runSeconds(400);
+    assertThat(Stream.of(1, 2, 3).map(this::countEvictedOffsets)).containsOnly(0L);
+
+    fixture.store.setCorruptionProbability(0);
+    assertEvictedAndReplayable(100, 60);
+  }
+
+  @Test
   void emptiedStoreIsRefilledOnlyOnceItHasItsIdentity() throws IOException {
     startCluster(true);
     fixture.writeEvents(60);
