@@ -23,7 +23,7 @@ An independent tester (a model) then lost the same event when its first attempt 
 | A backdated event | The resend of a later event | A late event that reached no other key, and is retried after the batch's collection | The retry counted for the erased key. |
 | A backdated event, and then a later alias | A later event's backdated resend, and then its unchanged one | A late event and its retry | The batch deleted the later event. |
 
-**Fix.** The id of a backdated record carries that record's log append time (`ErasedEvents.minLogAppendTimes`), and covers only aliases and the records that arrived over 100 ms after it.
+**Fix.** The id of a backdated record carries that record's log append time (`ErasedId.minLogAppendTime`), and covers only aliases and the records that arrived over 100 ms after it.
 So each partition decides by its own record whether that was the first attempt or a retry, and the collection still combines no two partitions.
 The 100 ms are the margin for leaders' clocks. Within it, the event is kept.
 
@@ -31,7 +31,7 @@ The same rule repairs another case, which the simulator reproduced: the retry of
 
 Until the collection ends, the alias of a late event gets the surrogate by `WriteAppender.selectAliasEraser`.
 
-**Cost.** It needs feature level 4. Before that, a backdated record adds no id, as in 0.3.0. The metadata and the store have one time for each id of an erasure that has such an id.
-The collection holds 24 bytes of fields for each backdated record and each later alias of the key. While the catalog has erasures, a duplicate costs one hash for each other key.
+**Cost.** It needs feature level 4. Before that, a backdated record adds no id, as in 0.3.0. The metadata and the store have that time for each id.
+The collection holds an object for each backdated record and each later alias of the key. While the catalog has erasures, a duplicate costs one hash for each other key.
 
 **Tests.** `ErasedResendTest#laterEventSurvivesABackdatedResendAndAnUnchangedOne`, `#lateEventUnderAnotherEntityCoversItsRetryAfterTheBatch`, `#lateEventUnderAnotherEntityAndItsRetryAreErased` and `#backdatedResendOfAPartialWriteDoesNotEraseALaterEvent`.

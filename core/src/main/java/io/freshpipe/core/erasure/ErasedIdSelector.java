@@ -17,11 +17,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
+import java.util.OptionalLong;
+import io.freshpipe.protocol.catalog.ErasedEvents.ErasedId;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 
 /**
  * Selects the erased events of the next batch that have, or can get, a copy with a time after their
@@ -32,12 +31,9 @@ public final class ErasedIdSelector {
   /** The resend window, and a margin for its rounding and for the errors of leaders' clocks. */
   public static final long WINDOW_MILLIS = RecordTimes.RESEND_WINDOW_MILLIS + 5000;
 
-  /** A client refuses an event time that is further ahead. */
-  private static final long MAX_RETRY_LEAD_MILLIS = TimeUnit.MINUTES.toMillis(5);
-
   private final Catalog catalog;
   private final long scanTimeMillis;
-  private final boolean allowsMinLogAppendTimes;
+  private final boolean allowsIdTimes;
   private final List<Erasure> erasures;
   private final Set<String> entities;
   private final Map<String, Long> minBatchIdsByEntity = new TreeMap<>();
@@ -46,43 +42,51 @@ public final class ErasedIdSelector {
   private List<Erasure> keyErasures = List.of();
 
   /**
-   * A record of one attempt to write an event, whose copies have times up to {@code maxCopyTime}.
+   * A record that the erasure covers by its time. Unless {@code isSelected}, its id is needed only
+   * if it has a retry.
    */
-  private record Attempt(long idHash, long logAppendTime, long maxCopyTime) {}
+  private record CoveredRecord(ErasedId id, long logAppendTime, boolean isSelected) {}
+
+  /**
+   * An alias with a time after the erasure.
+   *
+   * @param mayBeCopy whether a rekey may have copied it, with a new log append time
+   */
+  private record LaterAlias(long logAppendTime, long maxCopyTime, boolean mayBeCopy) {
+    boolean mayRetryRecord(CoveredRecord record) {
+      return mayBeCopy || Math.abs(logAppendTime - record.logAppendTime()) <= WINDOW_MILLIS;
+    }
+  }
 
   private static final class Candidates {
-    final LongStream.Builder selectedIds = LongStream.builder();
-    final LongStream.Builder closedWindowIds = LongStream.builder();
-    final Set<Long> laterAliasIds = new HashSet<>();
-    final LongStream.Builder laterEventIds = LongStream.builder();
-    final List<Attempt> laterAliases = new ArrayList<>();
-    // A backdated record arrived after the erasure with an earlier time. It may be the resend of a
-    // later event, whose first attempt only another partition has.
-    final List<Attempt> backdatedRecords = new ArrayList<>();
-    final Map<Long, List<Attempt>> closedBackdatedRecordsById = new HashMap<>();
-    long maxTimeMillis;
+    final List<CoveredRecord> coveredRecords = new ArrayList<>();
+    final Map<Long, List<LaterAlias>> laterAliasesById = new HashMap<>();
+    final Set<Long> laterEventIds = new HashSet<>();
 
-    /** Returns the log append time of each id's first backdated record that can have a resend. */
-    Map<Long, Long> selectBackdatedIds() {
-      for (Attempt alias : laterAliases) {
-        for (Attempt first : closedBackdatedRecordsById.getOrDefault(alias.idHash(), List.of())) {
-          if (Math.abs(alias.logAppendTime() - first.logAppendTime()) <= WINDOW_MILLIS) {
-            backdatedRecords.add(first);
-            maxTimeMillis = Math.max(maxTimeMillis, alias.maxCopyTime());
-          }
+    List<ErasedId> selectIds() {
+      List<ErasedId> ids = new ArrayList<>();
+      for (CoveredRecord record : coveredRecords) {
+        ErasedId id = record.id();
+        if (id.minLogAppendTime() != 0 && laterEventIds.contains(id.hash())) {
+          continue;
+        }
+        OptionalLong maxRetryTime =
+            laterAliasesById.getOrDefault(id.hash(), List.of()).stream()
+                .filter(alias -> alias.mayRetryRecord(record))
+                .mapToLong(LaterAlias::maxCopyTime)
+                .max();
+        if (record.isSelected() || maxRetryTime.isPresent()) {
+          long maxTime = Math.max(id.maxTime(), maxRetryTime.orElse(0));
+          ids.add(new ErasedId(id.hash(), id.minLogAppendTime(), maxTime));
         }
       }
-      Map<Long, Long> times = new HashMap<>();
-      backdatedRecords.forEach(
-          record -> times.merge(record.idHash(), record.logAppendTime(), Math::min));
-      laterEventIds.build().forEach(times::remove);
-      return times;
+      return ids;
     }
   }
 
   /** The records must include all with a log append time up to {@code scanTimeMillis}. */
   public ErasedIdSelector(Catalog catalog, long scanTimeMillis, int featureLevel) {
-    allowsMinLogAppendTimes = featureLevel >= FeatureLevels.FOURTH;
+    allowsIdTimes = featureLevel >= FeatureLevels.FOURTH;
     this.catalog = catalog;
     this.scanTimeMillis = scanTimeMillis;
     catalog.streams().stream()
@@ -192,54 +196,37 @@ public final class ErasedIdSelector {
     long maxCopyTime = RecordTimes.computeMaxCopyTime(record.getTimeMillis());
     long windowEnd = startsResendWindow ? logAppendTime + WINDOW_MILLIS : 0;
     long time = Math.min(record.getTimeMillis(), logAppendTime);
-    Attempt attempt = new Attempt(idHash, logAppendTime, maxCopyTime);
-    boolean mayBeResend = logAppendTime > erasureTime && (record.isAlias() || !isOwnKey);
     if (time > erasureTime) {
-      if (!record.isAlias() && time <= erasureTime + WINDOW_MILLIS) {
+      if (record.isAlias()) {
+        candidates
+            .laterAliasesById
+            .computeIfAbsent(idHash, _ -> new ArrayList<>(1))
+            .add(new LaterAlias(logAppendTime, maxCopyTime, logAppendTime <= rekeyedTime + WINDOW_MILLIS));
+      } else if (time <= erasureTime + WINDOW_MILLIS) {
         candidates.laterEventIds.add(idHash);
       }
-      if (record.isAlias() && !isOwnKey) {
-        candidates.laterAliases.add(attempt);
-      }
-      // A rekey stores covered events under any key, and copies aliases with new log append times.
-      if (record.isAlias() && logAppendTime <= Math.max(erasureTime, rekeyedTime) + WINDOW_MILLIS) {
-        candidates.laterAliasIds.add(idHash);
-        candidates.maxTimeMillis = Math.max(candidates.maxTimeMillis, maxCopyTime);
-      }
-    } else if (windowEnd > scanTimeMillis || maxCopyTime > erasureTime) {
-      if (mayBeResend) {
-        candidates.backdatedRecords.add(attempt);
-      } else {
-        candidates.selectedIds.add(idHash);
-      }
-      long maxRetryTime = windowEnd > scanTimeMillis ? windowEnd + MAX_RETRY_LEAD_MILLIS : 0;
-      candidates.maxTimeMillis =
-          Math.max(candidates.maxTimeMillis, Math.max(maxCopyTime, maxRetryTime));
-    } else if (windowEnd > erasureTime && mayBeResend) {
-      candidates
-          .closedBackdatedRecordsById
-          .computeIfAbsent(idHash, _ -> new ArrayList<>(1))
-          .add(attempt);
-    } else if (windowEnd > erasureTime) {
-      candidates.closedWindowIds.add(idHash);
+      return;
     }
+    // A record that arrived after the erasure may be the resend of a later event, whose first
+    // attempt only another partition has. The margin is for the clock of that partition's leader.
+    boolean mayBeResend = logAppendTime > erasureTime && (record.isAlias() || !isOwnKey);
+    long minLogAppendTime = mayBeResend ? logAppendTime + ErasureCommand.TIME_MARGIN_MILLIS : 0;
+    if (Math.max(windowEnd, maxCopyTime) <= erasureTime || (mayBeResend && !allowsIdTimes)) {
+      return;
+    }
+    boolean isWindowOpen = windowEnd > scanTimeMillis;
+    // A retry that is still to come has the lead of the same producer's clock.
+    long maxRetryTime = windowEnd + (isWindowOpen ? record.getTimeMillis() - time : 0);
+    candidates.coveredRecords.add(
+        new CoveredRecord(
+            new ErasedId(idHash, minLogAppendTime, Math.max(maxCopyTime, maxRetryTime)),
+            logAppendTime,
+            isWindowOpen || maxCopyTime > erasureTime));
   }
 
   private ErasedEvents createEvents(long erasureId, Candidates candidates) {
-    SortedMap<Long, Long> minLogAppendTimes = new TreeMap<>();
-    if (allowsMinLogAppendTimes) {
-      // The margin keeps an earlier attempt whose leader's clock is ahead.
-      candidates
-          .selectBackdatedIds()
-          .forEach(
-              (idHash, time) ->
-                  minLogAppendTimes.put(idHash, time + ErasureCommand.TIME_MARGIN_MILLIS));
-    }
-    LongStream.concat(
-            candidates.selectedIds.build(),
-            candidates.closedWindowIds.build().filter(candidates.laterAliasIds::contains))
-        .forEach(idHash -> minLogAppendTimes.put(idHash, 0L));
-    return new ErasedEvents(erasureId, candidates.maxTimeMillis, minLogAppendTimes);
+    ErasedEvents events = ErasedEvents.fromIds(erasureId, 0, candidates.selectIds());
+    return allowsIdTimes ? events : events.removeIdTimes();
   }
 
   /** The batch that follows an added key repeats the earlier erasures of its entity. */

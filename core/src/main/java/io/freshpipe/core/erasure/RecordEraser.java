@@ -220,7 +220,7 @@ public record RecordEraser(Catalog catalog, long maxId, long batchId) {
     return earliest;
   }
 
-  /** An alias is never an event's first attempt, so its id covers it whenever it arrived. */
+  /** An alias is never an event's first attempt, so no minimum log append time exempts it. */
   public boolean isErasedResend(
       Erasure erasure,
       StreamSchema stream,
@@ -228,14 +228,14 @@ public record RecordEraser(Catalog catalog, long maxId, long batchId) {
       FieldValues record,
       long logAppendTime) {
     ErasedEvents events = catalog.getErasures().getResendFilter().findEvents(erasure.id());
-    return events != null
-        && Math.min(record.getTimeMillis(), logAppendTime) <= events.maxTimeMillis()
+    long time = Math.min(logAppendTime, record.getTimeMillis());
+    return events != null && time <= events.maxTimeMillis()
         && events.coversRecord(
             erasure.hashEventId(
                 stream.name(),
                 eventId.array(),
                 eventId.arrayOffset() + eventId.position(),
                 eventId.remaining()),
-            record.isAlias() ? Long.MAX_VALUE : logAppendTime);
+            record.isAlias() ? Long.MAX_VALUE : logAppendTime, time);
   }
 }

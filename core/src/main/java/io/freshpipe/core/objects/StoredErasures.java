@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The objects that keep erasures outside all backups. Nothing deletes them. */
 public final class StoredErasures {
@@ -120,6 +121,7 @@ public final class StoredErasures {
               writer.writeVarLong(events.idHashes().size());
               events.idHashes().forEach(writer::writeLong);
               events.minLogAppendTimes().forEach(writer::writeVarLong);
+events.maxTimes().forEach(writer::writeVarLong);
             });
     long contentsHash = Erasure.hashKey(0, contents, 0, contents.length);
     store.writeObject(
@@ -144,11 +146,10 @@ public final class StoredErasures {
     for (int count = reader.readVarInt(); count > 0; count--) {
       idHashes.add(reader.readLong());
     }
-    List<Long> minLogAppendTimes = new ArrayList<>();
-    while (reader.hasRemaining()) {
-      minLogAppendTimes.add(reader.readVarLong());
-    }
-    return new ErasedEvents(0, maxTimeMillis, idHashes, 0, minLogAppendTimes);
+    int timeCount = reader.hasRemaining() ? idHashes.size() : 0;
+    List<Long> minLogAppendTimes = Stream.generate(reader::readVarLong).limit(timeCount).toList();
+    List<Long> maxTimes = Stream.generate(reader::readVarLong).limit(timeCount).toList();
+    return new ErasedEvents(0, maxTimeMillis, idHashes, 0, minLogAppendTimes, maxTimes);
   }
 
   public static String formatKey(Erasure erasure) {

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** Divides a partition's erased ids into the parts that one report and one metadata delta take. */
 final class ErasedIdPages {
-  /** A page has about 1 MB. */
+  /** A page has about 2 MB. */
   static final int MAX_PAGE_ID_COUNT = 100_000;
 
   /** Keeps the metadata well below the limit of a peer frame, which must hold all of it. */

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import io.freshpipe.protocol.catalog.ErasedEvents;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
@@ -38,6 +39,8 @@ public final class ErasedRowFolder {
   // For each row that is being folded, the requests that have arrived since.
   private final Map<RowId, List<Runnable>> waitingRequests = new HashMap<>();
   private long cachedBytes;
+  private List<ErasedEvents> erasedEvents = List.of();
+  private long resendVersion;
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
   record Row(long offset, byte[] state) {}
@@ -71,7 +74,7 @@ public final class ErasedRowFolder {
             query.groupId(),
             ByteBuffer.wrap(query.rowKey()),
             query.erasureTime(),
-            computeResendVersion(catalog),
+            updateResendVersion(catalog),
             log.getGroup().getGroupId(),
             log.getGroup().getTerm());
     List<Runnable> waiting = waitingRequests.get(id);
@@ -126,15 +129,14 @@ public final class ErasedRowFolder {
   }
 
   /** Returns a number that changes when the resend filter may cover more stored records. */
-  private static long computeResendVersion(Catalog catalog) {
-    return catalog.getErasures().getResendFilter().entries().reversed().stream()
-        .takeWhile(events -> events.erasureId() > catalog.getErasureProgress().rebuiltId())
-        .mapToLong(
-            events ->
-                events.idHashes().size()
-                    + events.maxTimeMillis()
-                    + events.minLogAppendTimes().hashCode())
-        .sum();
+  @SuppressWarnings("ReferenceEquality") // A delta without events keeps the list.
+  private long updateResendVersion(Catalog catalog) {
+    List<ErasedEvents> events = catalog.getErasures().getResendFilter().entries();
+    if (events != erasedEvents) {
+      erasedEvents = events;
+      resendVersion++;
+    }
+    return resendVersion;
   }
 
   private void cacheRow(RowId id, Row row) {

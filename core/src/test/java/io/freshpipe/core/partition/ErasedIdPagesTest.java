@@ -7,6 +7,7 @@ import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.ResendFilter;
 import java.util.Collections;
 import java.util.List;
+import io.freshpipe.protocol.catalog.ErasedEvents.ErasedId;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -30,12 +31,13 @@ class ErasedIdPagesTest {
   }
 
   @Test
-  void pagesKeepEachIdsLowestLogAppendTime() {
-    List<Long> idHashes = LongStream.range(0, 150_000).boxed().toList();
-    ErasedEvents events = new ErasedEvents(2, 9, idHashes, 0, idHashes);
-    ErasedEvents known =
-        new ErasedEvents(2, 9, List.of(-1L, 5L, 6L, 7L), 0, List.of(4L, 0L, 6L, 8L));
-    ResendFilter filter = new ResendFilter(3, 1, 9, List.of(known));
+  void pagesKeepTheWidestTimesOfEachId() {
+    ErasedEvents events =
+        ErasedEvents.fromIds(
+            2, 0, LongStream.range(0, 150_000).mapToObj(id -> new ErasedId(id, 5, 8)).toList());
+    List<ErasedId> knownIds =
+        List.of(new ErasedId(-1, 6, 7), new ErasedId(0, 0, 7), new ErasedId(1, 6, 9));
+    ResendFilter filter = new ResendFilter(3, 1, 9, List.of(ErasedEvents.fromIds(2, 0, knownIds)));
     for (int index = 0; index < 2; index++) {
       filter =
           filter.addEvents(
@@ -44,10 +46,20 @@ class ErasedIdPagesTest {
 
     ErasedEvents merged = filter.findEvents(2);
     assertThat(merged.idHashes().size()).isEqualTo(150_001);
-    assertThat(merged.minLogAppendTimes().subList(0, 9))
-        .containsExactly(4L, 0L, 1L, 2L, 3L, 4L, 0L, 6L, 7L);
-    assertThat(merged.coversRecord(149_999, 149_999)).isTrue();
-    assertThat(merged.coversRecord(149_999, 149_998)).isFalse();
+    assertThat(merged.streamIds().limit(3))
+        .containsExactly(new ErasedId(-1, 6, 7), new ErasedId(0, 0, 8), new ErasedId(1, 5, 9));
+    assertThat(merged.coversRecord(149_999, 5, 8)).isTrue();
+    assertThat(merged.coversRecord(149_999, 4, 8)).isFalse();
+    assertThat(merged.coversRecord(149_999, 5, 9)).isFalse();
+  }
+
+  @Test
+  void mergedIdsOfTheThirdFeatureLevelShareOneTime() {
+    ResendFilter filter =
+        new ResendFilter(3, 1, 9, List.of(new ErasedEvents(2, 8, List.of(1L))))
+            .addEvents(List.of(new ErasedEvents(2, 9, List.of(2L))));
+
+    assertThat(filter.entries()).containsExactly(new ErasedEvents(2, 9, List.of(1L, 2L)));
   }
 
   @Test

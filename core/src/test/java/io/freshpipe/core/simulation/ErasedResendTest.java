@@ -72,6 +72,28 @@ class ErasedResendTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idThatIsReusedAfterItsResendWindowIsALaterEvent(boolean isAfterBatch) {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      cluster.postponeBatches();
+      writeEvent(cluster, createEvent(cluster, "reused", 0));
+      writeEvent(cluster, createEvent(cluster, "future", CLOCK_LEAD_MILLIS));
+      cluster.runSeconds(40);
+      cluster.eraseKey("card", CARD, isAfterBatch);
+      cluster.runSeconds(100);
+
+      assertThat(writeEvent(cluster, createEvent(cluster, "reused", 0)))
+          .isEqualTo(WriteStatus.ACCEPTED);
+      cluster.runSeconds(1);
+      writeEvent(cluster, createEvent(cluster, "reused", 0));
+      cluster.eraseKey("card", "unknown", true);
+      cluster.waitUntilComplete();
+
+      assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(10L);
+    }
+  }
+
   @Test
   void restoreOfBackupWithoutTheEventSuppressesItsResend() throws IOException {
     SlowStore store = new SlowStore(storage.store(), () -> {});

@@ -61,7 +61,7 @@ public record ResendFilter(
     ErasedEvents known = findEvents(events.erasureId());
     return !events.idHashes().isEmpty()
         && (known == null
-            || !known.coversRecord(events.idHashes().get(0), events.getMinLogAppendTime(0)));
+            || !known.coversId(events.getId(0)));
   }
 
   /**
