@@ -4,6 +4,7 @@ import io.freshpipe.core.control.ErasureCommand;
 import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ErasedEvents;
+import io.freshpipe.protocol.catalog.ErasedEvents.ErasedId;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -16,9 +17,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.OptionalLong;
-import io.freshpipe.protocol.catalog.ErasedEvents.ErasedId;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -201,7 +201,9 @@ public final class ErasedIdSelector {
         candidates
             .laterAliasesById
             .computeIfAbsent(idHash, _ -> new ArrayList<>(1))
-            .add(new LaterAlias(logAppendTime, maxCopyTime, logAppendTime <= rekeyedTime + WINDOW_MILLIS));
+            .add(
+                new LaterAlias(
+                    logAppendTime, maxCopyTime, logAppendTime <= rekeyedTime + WINDOW_MILLIS));
       } else if (time <= erasureTime + WINDOW_MILLIS) {
         candidates.laterEventIds.add(idHash);
       }

@@ -89,7 +89,8 @@ public final class ErasedRetries {
             stream.name(), record.getArray(), record.getEventIdStart(), record.getEventIdLength());
     long maxTime = RecordTimes.computeMaxCopyTime(record.getTimeMillis());
     ErasedEvents retry =
-        ErasedEvents.fromIds(erasure.id(), maxTime, List.of(new ErasedEvents.ErasedId(idHash, 0, maxTime)));
+        ErasedEvents.fromIds(
+            erasure.id(), maxTime, List.of(new ErasedEvents.ErasedId(idHash, 0, maxTime)));
     if (retries.size() < MAX_RETRY_COUNT
         && catalog.getErasures().getResendFilter().lacksRetry(retry)) {
       retries.add(retry);

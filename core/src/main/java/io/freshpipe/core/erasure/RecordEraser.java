@@ -229,13 +229,15 @@ public record RecordEraser(Catalog catalog, long maxId, long batchId) {
       long logAppendTime) {
     ErasedEvents events = catalog.getErasures().getResendFilter().findEvents(erasure.id());
     long time = Math.min(logAppendTime, record.getTimeMillis());
-    return events != null && time <= events.maxTimeMillis()
+    return events != null
+        && time <= events.maxTimeMillis()
         && events.coversRecord(
             erasure.hashEventId(
                 stream.name(),
                 eventId.array(),
                 eventId.arrayOffset() + eventId.position(),
                 eventId.remaining()),
-            record.isAlias() ? Long.MAX_VALUE : logAppendTime, time);
+            record.isAlias() ? Long.MAX_VALUE : logAppendTime,
+            time);
   }
 }

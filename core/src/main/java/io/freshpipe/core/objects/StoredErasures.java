@@ -121,7 +121,7 @@ public final class StoredErasures {
               writer.writeVarLong(events.idHashes().size());
               events.idHashes().forEach(writer::writeLong);
               events.minLogAppendTimes().forEach(writer::writeVarLong);
-events.maxTimes().forEach(writer::writeVarLong);
+              events.maxTimes().forEach(writer::writeVarLong);
             });
     long contentsHash = Erasure.hashKey(0, contents, 0, contents.length);
     store.writeObject(

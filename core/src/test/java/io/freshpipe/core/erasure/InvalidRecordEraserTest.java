@@ -227,10 +227,12 @@ class InvalidRecordEraserTest {
   @Test
   void storedEventsKeepTheTimesOfTheirIds() throws IOException {
     MemoryObjectStore store = new MemoryObjectStore();
-    ErasedEvents events = new ErasedEvents(0, 5, List.of(1L, 2L), 0, List.of(0L, 7L), List.of(5L, 4L));
+    ErasedEvents events =
+        new ErasedEvents(0, 5, List.of(1L, 2L), 0, List.of(0L, 7L), List.of(5L, 4L));
     StoredErasures.writeEvents(store, createErasure("c-1"), events);
     String key = StoredErasures.listEventsKeys(store).get("erasures/2-0000000000000003").getFirst();
-    assertThat(HexFormat.of().formatHex(store.readObject(key))).endsWith("020000000000000000070504");
+    assertThat(HexFormat.of().formatHex(store.readObject(key)))
+        .endsWith("020000000000000000070504");
     assertThat(StoredErasures.readEvents(store, key)).isEqualTo(events);
   }
 

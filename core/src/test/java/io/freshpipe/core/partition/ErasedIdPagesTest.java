@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.protocol.catalog.ErasedEvents;
+import io.freshpipe.protocol.catalog.ErasedEvents.ErasedId;
 import io.freshpipe.protocol.catalog.ResendFilter;
 import java.util.Collections;
 import java.util.List;
-import io.freshpipe.protocol.catalog.ErasedEvents.ErasedId;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;

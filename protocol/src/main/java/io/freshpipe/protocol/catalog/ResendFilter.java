@@ -59,9 +59,7 @@ public record ResendFilter(
   /** A cheap test of whether {@code events} have yet to be added. */
   public boolean lacksFirstId(ErasedEvents events) {
     ErasedEvents known = findEvents(events.erasureId());
-    return !events.idHashes().isEmpty()
-        && (known == null
-            || !known.coversId(events.getId(0)));
+    return !events.idHashes().isEmpty() && (known == null || !known.coversId(events.getId(0)));
   }
 
   /**
