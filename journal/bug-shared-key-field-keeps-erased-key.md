@@ -14,8 +14,10 @@
 Another tester found two defects in that fix. A key that was added on such a field after the erasure got copies of the erased events, and kept them.
 And the field stored the surrogate of its last binding, while pending reads and the entity's other streams had the first erasure's.
 So `RecordEraser` deletes a record whose key's *field* has an erased value, under any entity, and a field gets the surrogate of its earliest erasure.
-Until the batch, reads of the added key omit the earlier events, also those of its other streams.
 A stream that binds only the second entity has that erasure's own surrogate.
+
+A third tester found that pending reads then omitted the earlier events of *every* stream of both entities, and the batch brought them back.
+A read now applies another entity's erasure only if one of its view's streams shares the field (`ErasedGroups`). In a view of several streams, the features of the others lack their earlier events until the batch, and are named as incomplete, as in a group.
 
 **Cost.** Each further entity takes one of the 400,000 erasures, and 0.2 s.
 

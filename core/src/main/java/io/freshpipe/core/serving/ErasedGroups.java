@@ -17,12 +17,18 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The parts of a view's {@code group_by} that have an entity's key in any of its streams. */
+/**
+ * The parts of a view's rows that have another entity's key in any of its streams: those of its {@code group_by}, and its own key if that shares a field.
+ */
 final class ErasedGroups {
+  /** The index of a part that is the view's own key. */
+  private static final int KEY_INDEX = -1;
+
   private final List<Part> parts;
 
   /** Like {@link ErasedKeyRows#findErasureTime}, for the value of a part. */
@@ -32,7 +38,10 @@ final class ErasedGroups {
 
   /** In {@code sharedStreamIds}, a value of the part can have records that are not the key's. */
   private record Part(int index, ErasureLookup lookup, Set<Integer> sharedStreamIds) {
-    long findErasureTime(List<Object> group, RowStore[] groups) {
+    long findErasureTime(byte[] key, List<Object> group, RowStore[] groups) {
+      if (index == KEY_INDEX) {
+        return lookup.findErasureTime(new String(key, UTF_8), groups);
+      }
       return index >= group.size()
           ? ErasedKeyRows.NOT_ERASED
           : lookup.findErasureTime(group.get(index).toString(), groups);
@@ -46,34 +55,46 @@ final class ErasedGroups {
   static ErasedGroups findParts(Catalog catalog, ViewEntry view) {
     List<ViewDefinition.GroupPart> groupBy = view.definition().groupBy();
     List<Part> parts = new ArrayList<>();
+    List<StreamSchema> streams =
+        view.definition().features().stream()
+            .map(ViewDefinition.Feature::streamId)
+            .distinct()
+            .map(id -> Objects.requireNonNull(catalog.findStream(id)))
+            .toList();
+    parts.addAll(
+        createParts(
+            catalog, streams, KEY_INDEX, stream -> listSharingEntities(stream, view.definition())));
     for (int index = 0; index < groupBy.size(); index++) {
       String expression = groupBy.get(index).expression();
-      List<StreamSchema> streams =
-          view.definition().features().stream()
-              .map(ViewDefinition.Feature::streamId)
-              .distinct()
-              .map(id -> Objects.requireNonNull(catalog.findStream(id)))
-              .toList();
-      for (String entity :
-          streams.stream()
-              .flatMap(stream -> listEntities(stream, expression).stream())
-              .distinct()
-              .toList()) {
-        parts.add(
-            new Part(
-                index,
-                (value, groups) ->
-                    ErasedKeyRows.findErasureTime(catalog, entity, value.getBytes(UTF_8), groups),
-                collectIds(
-                    streams.stream()
-                        .filter(stream -> !listEntities(stream, expression).contains(entity)))));
-      }
+      parts.addAll(
+          createParts(catalog, streams, index, stream -> listEntities(stream, expression)));
       ErasureLookup lookup = createComputedLookup(catalog, view, streams, expression);
       if (lookup != null) {
         parts.add(new Part(index, lookup, collectIds(streams.stream())));
       }
     }
     return new ErasedGroups(parts);
+  }
+
+  /** Returns a part for each entity that {@code listEntities} returns for any of the streams. */
+  private static List<Part> createParts(
+      Catalog catalog,
+      List<StreamSchema> streams,
+      int index,
+      Function<StreamSchema, List<String>> listEntities) {
+    return streams.stream()
+        .flatMap(stream -> listEntities.apply(stream).stream())
+        .distinct()
+        .map(
+            entity ->
+                new Part(
+                    index,
+                    (value, groups) ->
+                        ErasedKeyRows.findErasureTime(catalog, entity, value.getBytes(UTF_8), groups),
+                    collectIds(
+                        streams.stream()
+                            .filter(stream -> !listEntities.apply(stream).contains(entity)))))
+        .toList();
   }
 
   /**
@@ -113,11 +134,11 @@ final class ErasedGroups {
     };
   }
 
-  /** Like {@link ErasedKeyRows#findErasureTime}, for the keys among the values of {@code group}. */
-  long findErasureTime(List<Object> group, RowStore[] groups) {
+  /** Like {@link ErasedKeyRows#findErasureTime}, for the parts of {@code key} and {@code group}. */
+  long findErasureTime(byte[] key, List<Object> group, RowStore[] groups) {
     long time = ErasedKeyRows.NOT_ERASED;
     for (Part part : parts) {
-      time = Math.max(time, part.findErasureTime(group, groups));
+      time = Math.max(time, part.findErasureTime(key, group, groups));
     }
     return time;
   }
@@ -127,11 +148,10 @@ final class ErasedGroups {
    * their streams' features of {@code groups[groupIndex]} as incomplete, which are those in {@code
    * features} from {@code start}.
    */
-  void markUnkeyedFeatures(
-      List<Object> group, RowStore[] groups, int groupIndex, ByteWriter features, int start) {
+  void markUnkeyedFeatures(byte[] key, List<Object> group, RowStore[] groups, int groupIndex, ByteWriter features, int start) {
     for (Part part : parts) {
       if (part.sharedStreamIds().isEmpty()
-          || part.findErasureTime(group, groups) == ErasedKeyRows.NOT_ERASED) {
+          || part.findErasureTime(key, group, groups) == ErasedKeyRows.NOT_ERASED) {
         continue;
       }
       List<ViewDefinition.Feature> definitions =
@@ -153,6 +173,16 @@ final class ErasedGroups {
 
   private static Set<Integer> collectIds(Stream<StreamSchema> streams) {
     return streams.map(StreamSchema::id).collect(Collectors.toSet());
+  }
+
+  /** Returns the other entities that {@code stream} binds to the field of the view's key. */
+  private static List<String> listSharingEntities(StreamSchema stream, ViewDefinition view) {
+    StreamSchema.KeyBinding ownKey = stream.findKey(view.entityId());
+    return stream.keys().stream()
+        .filter(key -> ownKey != null && key.fieldIndex() == ownKey.fieldIndex())
+        .filter(key -> key.entityId() != view.entityId())
+        .map(StreamSchema.KeyBinding::entity)
+        .toList();
   }
 
   private static List<String> listEntities(StreamSchema stream, String expression) {

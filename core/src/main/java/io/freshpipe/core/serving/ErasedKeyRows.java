@@ -1,6 +1,5 @@
 package io.freshpipe.core.serving;
 
-import io.freshpipe.core.erasure.SharedKeyFields;
 import io.freshpipe.core.feature.RowState;
 import io.freshpipe.core.feature.RowWorkspace;
 import io.freshpipe.core.feature.UpdateBatch;
@@ -10,7 +9,6 @@ import io.freshpipe.core.rowstore.RowStore;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -56,9 +54,7 @@ public final class ErasedKeyRows {
     long time = NOT_ERASED;
     boolean isPending = false;
     for (Erasure erasure : erasures.findErasures(key, 0, key.length)) {
-      if (SharedKeyFields.listEntities(
-              catalog, erasure.entity(), new String(key, StandardCharsets.UTF_8))
-          .contains(entity)) {
+      if (erasure.entity().equals(entity)) {
         time = Math.max(time, erasure.timeMillis());
         isPending |=
             Arrays.stream(groups)

@@ -47,13 +47,12 @@ public final class ReadPlan {
   public long findErasureTime(byte[] key, List<Object> group, RowStore[] groups) {
     return Math.max(
         ErasedKeyRows.findErasureTime(catalog, view.definition().entity(), key, groups),
-        erasedGroups.findErasureTime(group, groups));
+        erasedGroups.findErasureTime(key, group, groups));
   }
 
   /** See {@link ErasedGroups#markUnkeyedFeatures}. */
-  public void markUnkeyedFeatures(
-      List<Object> group, RowStore[] groups, int groupIndex, ByteWriter features, int start) {
-    erasedGroups.markUnkeyedFeatures(group, groups, groupIndex, features, start);
+  public void markUnkeyedFeatures(byte[] key, List<Object> group, RowStore[] groups, int groupIndex, ByteWriter features, int start) {
+    erasedGroups.markUnkeyedFeatures(key, group, groups, groupIndex, features, start);
   }
 
   public ViewEntry getView() {

@@ -5,6 +5,7 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.Features;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.AdminCommand;
@@ -53,6 +54,42 @@ class SharedKeyFieldTest {
     writeEvent("imported");
 
     assertThat(readValue("payers", "c")).isEqualTo(0L);
+  }
+
+  @Test
+  void pendingErasureOmitsNoEventOfAStreamThatLacksItsEntity() {
+    test.applyPipeline(
+        1,
+        """
+        streams: {refunds: {retention: 35d, fields: {payer: string}, keys: {payer: payer}}}
+        views:
+          refunds: {version: 1, entity: payer, features: {value: {stream: refunds, function: count, window: 1d}}}
+        """);
+    Map<String, Object> refund = Map.of("event_id", "r", "event_time", eventTime, "payer", "c");
+    assertThat(test.writeEvents(client, "refunds", List.of(refund)))
+        .allMatch(WriteResult::isAcknowledged);
+    writeEvent("before");
+    test.runCommand(1, new AdminCommand.Erase("card", "c", false, 1, 2));
+
+    addSharedKey();
+    test.applyPipeline(
+        1,
+        """
+        views:
+          both:
+            version: 1
+            entity: payer
+            features:
+              payments: {stream: payments, function: count, window: 1d}
+              refunds: {stream: refunds, function: count, window: 1d}
+        """);
+    test.waitUntilReady("both", 1);
+
+    assertThat(areErasuresComplete()).isFalse();
+    assertThat(readValue("refunds", "c")).isEqualTo(1L);
+    Features both = test.readKey(client, new KeyRead("both", "c")).features();
+    assertThat(both.getValue("payments")).isEqualTo(0L);
+    assertThat(both.getIncompleteFeatures()).containsExactly("refunds");
   }
 
   @Test
