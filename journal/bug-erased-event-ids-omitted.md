@@ -11,6 +11,7 @@ Letting the leaders store the ids would need a scan in every partition, since th
 
 **What remains.** The whole metadata must fit in one peer frame, so paging stops at 4,000,000 ids in the cluster. Removing that limit needs masked aliases in history for those events, which was not built.
 It cannot be a refusal, since the ids are counted after the erasure is accepted. Holding the batch until ids expire would keep every other erasure's key in the files for weeks. Covering the key's events by time instead would drop later ones.
+A higher limit failed too: [8,000,000 ids make the metadata exceed a peer frame](bug-erasure-count-and-waits.md).
 
 **Costs.** With an object store, an erasure takes one scan of all streams of its entity, which needs no slack, and of which a shard admits one beyond the heap share of scans. While the key's partition is down, the key is erased but the command fails after 20 s.
 

@@ -13,6 +13,18 @@
 **The count is open**, since a review did not find its limit generous: it allows 1,100 a day with a retention of a year. `ErasureCountTest` has the expected failure. The cluster refuses an erasure once it has 400,000 within the longest retention, which is 10,000 a day for 38 days. Each must be kept while a resend of its events is accepted, and each node rewrites its whole metadata for every change.
 The refusal changes nothing, and names the limit, the oldest erasure and when it leaves. A higher limit needs the erasures in a store of their own.
 
+**A failed attempt** built and encoded the metadata that a higher limit would allow. A node that joins or falls behind needs all of it in one peer frame of 134 MB, and cannot load a cached copy above 268 MB.
+
+| erasures | ids of erased events | encoded metadata |
+| --- | --- | --- |
+| 400,000 | 0 | 30 MB |
+| 900,000 (90 days at 10,000 a day) | 0 | 69 MB |
+| 3,650,000 (a year) | 0 | 278 MB |
+| 400,000 | 4,000,000 | 109 MB |
+| 400,000 | 8,000,000 | 188 MB |
+
+Ninety days with a full resend filter add up to 148 MB. So a higher limit turns a refusal into a cluster whose nodes cannot be replaced. Each erasure needs 16 random bytes for its hash and surrogate, so with the densest encoding each node would still write 58 MB for every change after a year.
+
 **Test.** `ErasureCountTest`
 
 ## Slow batches

@@ -16,7 +16,7 @@ Other entities' rows have no ids, so `first`, `last` and `last_n` replace the ke
 | --- | --- |
 | Collect the ids of every erasure before its reply | Each erasure would scan the last 130 s of every partition, and fail while any partition is stalled, or during a split or a rekey. |
 | Ask the event's other partitions before the append | It is exact. It needs a request between leaders on the write path, and a hash of every key of every record for minutes after each erasure. Not built. |
-| Delay the duplicate's acknowledgment until the filter has the id | Acknowledgments are in order, so the partition's other writes would wait for the metadata. |
+| Delay the duplicate's acknowledgment until the filter has the id | Built, and discarded. A read after the acknowledgment was right, but one during the retry still counted it. Acknowledgments are in order, so an unrelated write of that partition took 261 ms instead of 8 ms in the simulator, and would need a metadata leader. |
 
 **What remains.** The retry counts as a later event until the leader's next report has reached the catalog, which takes under 1 s in the simulator (`ErasureLimitsTest#retryOfAPartialWriteDoesNotCountForAnInstant` and `#retryOfAPartialWriteShowsNoKeyUnderAnotherEntityForAnInstant`, expected failures).
 It counts until the batch if that leader fails first, or never gets the retry. The same holds if only another entity had the copy, and that copy itself arrived after the erasure.
@@ -24,6 +24,23 @@ It counts until the batch if that leader fails first, or never gets the retry. T
 **Cost.** The collection reads and hashes those fields, for the records since the batch's first erasure. While an erasure is pending, a duplicate of an earlier event costs one hash for each key, and a retry of an erased one a metadata write. The report needs feature level 4, and adds `maxRetryTimeMillis` to the metadata.
 
 **Test.** `ErasedResendTest.partialWriteBeforeTheErasureIsErasedUnderAllEntities`, `retryOfAPartialWriteIsErasedBeforeTheBatch`, `retryOfALaterEventIsNotErased` and `retryOfAPartialWriteAfterTheBatchStoresNoKey`.
+
+## A late event after the batch
+
+**Open.** A review found it, and the simulator reproduced it. An event that is dated before the erasure arrives after the batch, reaches only some keys, and is retried with a new time. Under the other keys, the retry stays a later event.
+After an erasure's collection its ids are final, since replicas would otherwise rewrite their segments differently.
+
+**A failed attempt** let leaders report such a retry, and the metadata leader repeat the erasure under a new id, with that event's id. In the simulator:
+
+| first attempt reached | today | prototype |
+| --- | --- | --- |
+| Only the card | The merchant shows the key. | Right |
+| Only the merchant | The card counts the retry. | The same. The merchant's copy has the surrogate, so the retry is a conflict, which it does not report for the card. |
+| Both | Right | Another merchant's `last` of a true later event became the surrogate, and a new batch was due. |
+
+The card's leader cannot tell the first line from the last, which is the common one. So each retry of a late event would mask the key's later events for a day, and cost a rewrite of all history. Only a request between leaders before the append avoids that.
+
+**Tests.** `ErasureLimitsTest#retryOfAPartialWriteThatArrivedAfterTheBatchDoesNotCount` and `#retryOfAPartialWriteThatArrivedAfterTheBatchShowsNoKey` are expected failures.
 
 ## Other limits from that review
 

@@ -40,4 +40,15 @@ Rows would have to keep the keys behind each value. For a sum, a `top_k` or a gr
 
 **Tests.** `PendingErasureTest`, `ErasureTest.otherEntitiesShowOneSurrogateBeforeTheBatch`, `selectedLongKeyIsMaskedBeforeTheBatch`, `ReturnedVariablesTest`, `EmbeddedVariablesTest`; expected failures in `ErasureLimitsTest`.
 
-A review (a model) found that "What remains" holds only for answers from today's rows alone. The records since the erasure, which a read of an erased group already folds, would show the key's later events in a `top_k`; the other cases need the new row format.
+## A failed attempt: folding other entities' rows from history
+
+A review (a model) found that "What remains" holds only for answers from today's rows. So a prototype answered every view that can return another entity's key by folding the row from history, with all erasures applied, while an erasure was pending.
+
+| simulator case | masking | prototype |
+| --- | --- | --- |
+| `top_k` of a later event | the surrogate | the key |
+| `substring(card, 6)` of an erased event | a part of the key | a part of the surrogate |
+| A merchant without any erased card, whose history is evicted, while the store fails | `FRESH` | `REFUSED` |
+
+It was exact, and was discarded for the last line. A row does not show whether a part of a key came from an erased one, so every key needs the fold, and with daily batches an erasure is nearly always pending. Ordinary reads would scan their whole window, and depend on the object store.
+Folding only the records since the erasure would repair `min`, `max` and `top_k` for some histories, with the same dependence for each merchant that has an erased card. It was not built. Those features show the surrogate and are named as incomplete, which discloses nothing.

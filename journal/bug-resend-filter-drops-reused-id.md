@@ -6,7 +6,7 @@
 
 **Fix.** Each id has its own last time (`ErasedId.maxTime`): the end of its resend window, or the event time of a known attempt. An open window adds the lead of that event's own clock. An alias is a retry only within the window of the covered record, unless a rekey may have copied it.
 
-**What remains.** The id of a future-dated event stays covered until its event time, since a partition that missed a retry cannot list that retry's time.
+**What remains.** The id of a future-dated event stays covered until its event time, since a partition that missed a retry cannot list that retry's time. `ErasureLimitsTest#idOfAFutureDatedEventCountsAgainAfterItsResendWindow` is an expected failure.
 
 **Cost.** Times for each id need feature level 4, and about double the filter's size in the metadata and the store. Before that level, an erasure's ids share the highest of their times.
 

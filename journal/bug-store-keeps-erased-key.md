@@ -13,7 +13,11 @@ Nor can an erasure's object be deleted. The store does not know which cold copie
 
 ## Earlier backups keep the key
 
-**Open**, and not unavoidable. A restore applies the erasure, so only a reader of the objects sees the key. A batch would have to rewrite each segment and tail that only a backup names, so its cost would grow with the number of backups. Other clusters name the same objects, and a rehearsal's erasure must not reach them, so the old objects could be deleted only once every cluster had applied that erasure. That was not built.
+**Open**, and not unavoidable. A restore applies the erasure, so only a reader of the objects sees the key. A batch would have to rewrite each segment and tail that only a backup names, so its cost would grow with the number of backups. Other clusters name the same objects, and a rehearsal's erasure must not reach them, so the old objects could be deleted only once every cluster had applied that erasure.
+
+**A failed attempt** avoided that cost. A leader recorded each rewritten segment as an `ObjectRepair` of the object with the same offsets, and the collection deleted that object although a backup named it. In the simulator, the key left the store and the backup stayed `COMPLETE`.
+But after a view with a windowless feature was dropped, the same erasure made the earlier backup `DAMAGED`: the cluster's segments follow today's catalog, so they cannot stand in for the backup's. An erasure would destroy the backups that undo a mistaken `drop`.
+The prototype also did not cover tails, or segments that had been merged since. A fix must rewrite each backup's objects under that backup's own catalog.
 
 ## Without a store, a restore serves the key
 

@@ -7,6 +7,7 @@ import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.core.runtime.ObjectStorage;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -107,6 +108,56 @@ class ErasureLimitsTest {
     cluster.writePayments(1);
     cluster.eraseKey("card", CARD, false);
     failIfLimitExists(cluster.readFeature("labels", "7", "label").toString().contains("forgotten"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An erasure's ids are final after its batch, and the card has no earlier copy",
+      withExceptions = LimitError.class)
+  void retryOfAPartialWriteThatArrivedAfterTheBatchDoesNotCount() {
+    retryLateEventAfterTheBatch("merchant");
+    Object total = cluster.readFeature("cards", CARD, "total");
+    failIfLimitExists(total.equals(10L));
+    assertThat(total).isEqualTo(0L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An erasure's ids are final after its batch, and the merchant has no earlier copy",
+      withExceptions = LimitError.class)
+  void retryOfAPartialWriteThatArrivedAfterTheBatchShowsNoKey() {
+    retryLateEventAfterTheBatch("card");
+    Object lastCard = cluster.readFeature("merchants", "7", "last_card");
+    failIfLimitExists(CARD.equals(lastCard));
+    assertThat(lastCard).asString().startsWith("erased-");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The id of a future-dated event covers every record until its event time",
+      withExceptions = LimitError.class)
+  void idOfAFutureDatedEventCountsAgainAfterItsResendWindow() {
+    Map<String, Object> futureEvent = new HashMap<>(createPayment());
+    futureEvent.put("event_time", cluster.test.timeline.getWallMillis() + 240_000);
+    cluster.test.writeEvents(cluster.client, "payments", List.of(futureEvent));
+    cluster.eraseKey("card", CARD, true);
+    cluster.runSeconds(140);
+    cluster.test.writeEvents(cluster.client, "payments", List.of(createPayment()));
+    Object total = cluster.readFeature("cards", CARD, "total");
+    failIfLimitExists(total.equals(0L));
+    assertThat(total).isEqualTo(10L);
+  }
+
+  private void retryLateEventAfterTheBatch(String firstEntity) {
+    RoutingCore core = cluster.client.getCore();
+    List<EncodedEvent> part =
+        List.of(core.getEncoder().encode("payments", createPayment()).selectEntity(firstEntity));
+    cluster.eraseKey("card", CARD, true);
+    cluster.waitUntilComplete();
+    cluster.client.runOnLoop(() -> core.write(part, WriteOptions.DEFAULT, _ -> {}));
+    cluster.runSeconds(1);
+    cluster.test.writeEvents(cluster.client, "payments", List.of(createPayment()));
+    cluster.runSeconds(3);
   }
 
   private static void failIfLimitExists(boolean hasLimit) {
