@@ -9,7 +9,7 @@ Both were therefore compared with a model: duplicate detection without the erasu
 | A row, its live copy, an erasure and a rekey. | added | The masked alias had the log append time of the rekey, so its window started again. | Fixed from feature level 4: it has a lag. |
 | An attempt from before the erasure arrives in the window of a later event with its id. | both | The leader looked for an open window only among masked aliases, so this one started its own. | Fixed: it looks among the key's records too. |
 | Before the batch, an old erased event is resent unchanged, and its id is then reused. | both | The leader ignored the erased event in history, so the resend started a window. | Fixed. |
-| The id is reused after its window, and up to 7 minutes after the batch. | both | The resend filter had one end time for all ids of an erasure. | See `ErasedResendTest`. |
+| The id is reused after its window, and up to 7 minutes after the batch. | both | The resend filter had one end time for all ids of an erasure. | [Fixed](bug-resend-filter-drops-reused-id.md), except for a future-dated event. |
 | The erased event is resent unchanged, and its id is reused within 2 minutes of that. | both | The resend counts as a late event's first arrival, which starts a window. | Open. |
 
 An added key has a batch right after its rekey, and an original one at another time. The last two rows thus differ between them in both directions.

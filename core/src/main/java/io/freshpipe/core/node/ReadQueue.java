@@ -583,7 +583,8 @@ final class ReadQueue implements ReadHandler {
       }
       // Beyond maxBytes, the features are cut off and cannot be parsed.
       if (groupFeatures.getSize() <= maxBytes) {
-        plan.markUnkeyedFeatures(read.request().key(), arguments.group(), groups, i, groupFeatures, groupStart);
+        plan.markUnkeyedFeatures(
+            read.request().key(), arguments.group(), groups, i, groupFeatures, groupStart);
       }
       ErasedValueMasker masker = plan.findMasker(i);
       if (masker != null && groupFeatures.getSize() <= maxBytes) {

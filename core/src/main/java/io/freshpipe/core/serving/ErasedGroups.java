@@ -23,7 +23,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The parts of a view's rows that have another entity's key in any of its streams: those of its {@code group_by}, and its own key if that shares a field.
+ * The parts of a view's rows that have another entity's key in any of its streams: those of its
+ * {@code group_by}, and its own key if that shares a field.
  */
 final class ErasedGroups {
   /** The index of a part that is the view's own key. */
@@ -90,7 +91,8 @@ final class ErasedGroups {
                 new Part(
                     index,
                     (value, groups) ->
-                        ErasedKeyRows.findErasureTime(catalog, entity, value.getBytes(UTF_8), groups),
+                        ErasedKeyRows.findErasureTime(
+                            catalog, entity, value.getBytes(UTF_8), groups),
                     collectIds(
                         streams.stream()
                             .filter(stream -> !listEntities.apply(stream).contains(entity)))))
@@ -148,7 +150,13 @@ final class ErasedGroups {
    * their streams' features of {@code groups[groupIndex]} as incomplete, which are those in {@code
    * features} from {@code start}.
    */
-  void markUnkeyedFeatures(byte[] key, List<Object> group, RowStore[] groups, int groupIndex, ByteWriter features, int start) {
+  void markUnkeyedFeatures(
+      byte[] key,
+      List<Object> group,
+      RowStore[] groups,
+      int groupIndex,
+      ByteWriter features,
+      int start) {
     for (Part part : parts) {
       if (part.sharedStreamIds().isEmpty()
           || part.findErasureTime(key, group, groups) == ErasedKeyRows.NOT_ERASED) {

@@ -51,7 +51,13 @@ public final class ReadPlan {
   }
 
   /** See {@link ErasedGroups#markUnkeyedFeatures}. */
-  public void markUnkeyedFeatures(byte[] key, List<Object> group, RowStore[] groups, int groupIndex, ByteWriter features, int start) {
+  public void markUnkeyedFeatures(
+      byte[] key,
+      List<Object> group,
+      RowStore[] groups,
+      int groupIndex,
+      ByteWriter features,
+      int start) {
     erasedGroups.markUnkeyedFeatures(key, group, groups, groupIndex, features, start);
   }
 
