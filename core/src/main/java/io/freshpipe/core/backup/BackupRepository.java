@@ -300,9 +300,17 @@ public final class BackupRepository {
                 : null);
       }
     }
-    return readLatestPoint(
-        id.equals(UploadHistory.LATEST) ? findLatestHistory() : findHistory(id),
-        StoredLogReader.Depth.ALL);
+    if (!id.equals(UploadHistory.LATEST)) {
+      return readLatestPoint(findHistory(id), StoredLogReader.Depth.ALL);
+    }
+    UploadHistory latest = findLatestHistory();
+    try {
+      return readLatestPoint(latest, StoredLogReader.Depth.ALL);
+    } catch (MissingDataException e) {
+      // An earlier id lacks what this cluster has acknowledged, so only the operator may select it.
+      throw new MissingDataException(
+          appendIds("'latest' is %s, but %s".formatted(latest.formatId(), e.getMessage())));
+    }
   }
 
   private RestorePoint readLatestPoint(UploadHistory history, StoredLogReader.Depth depth)
@@ -394,15 +402,17 @@ public final class BackupRepository {
   }
 
   private IllegalArgumentException createIdError(String problem) throws IOException {
-    return new IllegalArgumentException(
-        problem
-            + "; its newest ids are "
-            + listUnverifiedBackups().reversed().stream()
-                .filter(
-                    backup -> backup.state() != State.INCOMPLETE && backup.state() != State.RUNNING)
-                .limit(10)
-                .map(backup -> backup.id() + " (" + Instant.ofEpochMilli(backup.timeMillis()) + ")")
-                .toList());
+    return new IllegalArgumentException(appendIds(problem));
+  }
+
+  private String appendIds(String problem) throws IOException {
+    return problem
+        + "; its newest ids are "
+        + listUnverifiedBackups().reversed().stream()
+            .filter(backup -> backup.state() != State.INCOMPLETE && backup.state() != State.RUNNING)
+            .limit(10)
+            .map(backup -> backup.id() + " (" + Instant.ofEpochMilli(backup.timeMillis()) + ")")
+            .toList();
   }
 
   private void deleteObjects(ClusterKey.Kind kind, Predicate<HistoryId> isOwner)

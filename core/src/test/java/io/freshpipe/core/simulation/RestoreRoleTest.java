@@ -257,6 +257,22 @@ class RestoreRoleTest {
         .hasMessageContaining("needs exactly one cluster");
   }
 
+  @Test
+  void latestListsTheIdsIfAReplacementStoppedBeforeItsFirstManifest() throws IOException {
+    StoreFixture copy = restoreCluster(backupId);
+    uploadPositions(copy, copy.test.timeline.getWallMillis());
+    for (ObjectKey key : ObjectKey.listKeys(store, ObjectKey.Kind.MANIFESTS, 1)) {
+      if (getHistory(copy).containsId(key.owner())) {
+        store.deleteObject(key.format());
+      }
+    }
+    String originalId = "latest-" + ObjectKey.formatId(original.test.getHistoryId());
+
+    assertThatThrownBy(() -> repository.readRestorePoint("latest"))
+        .hasMessageContainingAll("no manifest of partition 1", originalId);
+    assertThat(readFirstTotal(restoreCluster(originalId))).isEqualTo(5);
+  }
+
   /** Restores {@code id} with the default role, while {@code runningClusters} upload positions. */
   private StoreFixture restoreCluster(String id, StoreFixture... runningClusters)
       throws IOException {
