@@ -139,7 +139,7 @@ class StoreLineageTest {
       throws IOException {
     ClusterHistory source = getHistory(original);
     HistoryId successorId = restoreCluster().test.getHistoryId();
-    // That release has neither the component storeId, nor two components of a topic's state.
+    // That release has neither the component storeId, nor three components of a topic's state.
     byte[] metadata = editStoredMetadata(source.getCurrentId(), tree -> tree.remove("storeId"));
     List<TopicState> topics =
         List.of(new TopicState(new TopicKey(1, 1), "id", Map.of(), Map.of(), "loss"));
@@ -150,7 +150,8 @@ class StoreLineageTest {
         editRecord(
             TopicStoreService.encodeSnapshot(topics, metadata),
             tree ->
-                tree.withObject("/states/0").remove(List.of("acceptedSchemaIds", "loadEndTime"))));
+                tree.withObject("/states/0")
+                    .remove(List.of("acceptedSchemaIds", "loadEndTime", "loadStartTime"))));
     state.writeVarLong(5);
     state.writeVarLong(hasAllEvents ? 5 : 4);
     long nonce = UUID.nameUUIDFromBytes(state.toByteArray()).getMostSignificantBits();
