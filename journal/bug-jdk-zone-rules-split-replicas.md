@@ -20,4 +20,6 @@ Derived features use the newest copy, and retention [those of all groups](bug-re
 **Cost.** 35 KB in the metadata, and twice that during a replacement. The copy takes the metadata leader about 100 ms, once. One replay of each group with a zone after `finalize-upgrade`, and after each JDK update that has new rules.
 Until a group's first replacement, it still uses each node's JDK. A literal zone is now checked only by `apply`, since a node with an older JDK must compile it too.
 
+`freshpipe test` has no cluster, so it uses its own JDK's rules, as a new cluster on that JDK would.
+
 **Tests.** `TimeZoneRulesTest`, `CatalogTimeZonesTest` and `EvaluationRulesUpgradeTest`; `scripts/mutate evaluation-rules`.

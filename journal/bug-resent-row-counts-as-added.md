@@ -25,8 +25,10 @@ its records went into a new batch with a new id, and counted as already present.
 **Limits.** The age still decides at feature level 1, and for a copy that only history has, or whose id was loaded from it after a restart. A loaded id had an age in whole seconds, so a copy from up to 1 s before the write counted as its own. It now has the milliseconds that a history lookup has.
 
 **Open.** Another writer's copy still counts as added if it is no older than the write, give or take the error between two leaders' clocks, and has lost its batch id. The write's own copy would have the same bytes in history, so no rule on them is right.
-Only a batch id for each record in segments would tell them apart, and that is not built.
+Only a batch id for each record in segments would tell them apart.
+
+**Failed attempt.** A sealed segment's summary page got each live record's tag, which only the load of recent ids read. The expected failure then passed, but the same test failed for an imported row and its late live copy, which a history lookup finds.
+Those need ids that survive merges, since backfilled segments merge at once, so every segment would need them for good. The tags enlarged a segment of 100,000 narrow events with one batch each from 916 to 1,097 KB.
+The attempt was dropped: it changes every segment, and leaves the count wrong.
 
 **Tests.** `ResentBackfillTest`, whose `sealedCopyOfAConcurrentWriteIsAlreadyPresentAfterARestart` is expected to fail; `DuplicateResultTest`; `scripts/mutate resends`.
-
-A review (a model) found that the argument holds only for today's segments, so the bug is open and not unavoidable.
