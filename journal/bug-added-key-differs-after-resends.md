@@ -24,10 +24,13 @@ It now reads all records of an id that has an alias, and repeats duplicate detec
 ## The needed fact was never stored
 
 - **A resend that changed the value, and has the exact time of a live copy or is a backfill row.** The first key's leader answers `DUPLICATE` and appends nothing. The logs are equal with and without the resend, and the right answers differ.
-  Storing an alias of every conflict would help only later resends, and each repetition would lengthen one probe sequence of `RecentIds`.
+  **Attempt,** for later resends: the leader stored an alias of every live conflict. The expected failure then passed, but 1,000 repetitions of one resend appended 1,000 records with one event time, since a conflict's alias matches no resend's fields.
+  Those share one probe sequence of `RecentIds`, which is how [a repeated id stalled the nodes](bug-repeated-live-id-stalls-nodes.md). Storing only the first such conflict would fix one changed resend and not two, and was not built.
 - **Equal order times under two first keys.** Ties follow the order in which the added key's partition would have accepted the events, and two partitions' logs share only log append times.
   Those have milliseconds, and leaders' clocks differ by more than a write takes. So both orders of two sequential writes can leave the same logs.
   For writes that are further apart the order is stored, but using it needs one merge of all partitions' copies, instead of independent ranges.
+  **Attempt:** a range wrote the copies of all its first keys in the order of their offsets. The expected failure, which has one partition, then passed. With six partitions, 12 cards that were written a second apart still had the order of the partitions' copies.
+  It also held a whole range in memory.
 - **An erasure has removed the event under all earlier keys.** The batch deletes it.
 
 ## Open
@@ -39,4 +42,4 @@ An old copy's log append time is rounded up to the end of the last window, so th
 
 `RekeyLimitsTest` has expected failures for this, the changed value and the ties.
 
-A review (a model) found that the erased event is unavoidable. The changed resend holds only for resends that have already been answered, and the ties only within the leaders' clock difference; both have a fix otherwise.
+A review (a model) found that the erased event is unavoidable. The changed resend holds only for resends that have already been answered, and the ties only within the leaders' clock difference; the attempts above cover the rest.
