@@ -10,9 +10,9 @@ Both were therefore compared with a model: duplicate detection without the erasu
 | An attempt from before the erasure arrives in the window of a later event with its id. | both | The leader looked for an open window only among masked aliases, so this one started its own. | Fixed: it looks among the key's records too. |
 | Before the batch, an old erased event is resent unchanged, and its id is then reused. | both | The leader ignored the erased event in history, so the resend started a window. | Fixed. |
 | The id is reused after its window, and up to 7 minutes after the batch. | both | The resend filter had one end time for all ids of an erasure. | [Fixed](bug-resend-filter-drops-reused-id.md), except for a future-dated event. |
-| The erased event is resent unchanged, and its id is reused within 2 minutes of that. | both | The resend counts as a late event's first arrival, which starts a window. | Open. |
+| After the batch, the erased event is resent unchanged, and its id is reused within 2 minutes of that. | both | The resend counts as a late event's first arrival, which starts a window. | Open. |
 
-An added key has a batch right after its rekey, and an original one at another time. The last two rows thus differ between them in both directions.
+An added key has a batch right after its rekey, and an original one at another time. The last row thus differs between them in both directions.
 
 ## Why the last row stays
 
@@ -26,4 +26,4 @@ Keeping a hash of every erased event would tell them apart, but would retain the
 **Found on the way.** A rekey stored a future-dated erased row as a live record, to keep the log append time by which its erasure covers it. Its first live copy then started no window, so its retry counted.
 From feature level 4, such a row stays a row, in an entry with a lag (`RekeyLimitsTest#retryOfTheLiveCopyOfAnErasedRowDoesNotCount`).
 
-**Tests.** `ErasedIdReuseTest`, with an expected failure for the last row. After the fixes, the last two rows explained every wrong answer in 4,500 histories.
+**Tests.** `ErasedIdReuseTest`, with an expected failure for the last row. After the fixes, the last row explained all 96 of 4,500 histories in which either key was wrong.
