@@ -14,4 +14,10 @@ there would make a new feature disagree with that formula. Existing features kee
 **Cost.** Replacing a windowless `last` by one that keeps other values needs `--force` on a young stream too, since it now can
 lack values.
 
-**Tests.** `VersionRulesTest`, two of whose cases had pinned the horizon and now pin the retention, and `FeatureChecker`.
+**A regression.** To let a [longer retention](bug-longer-retention-refuses-events.md) admit earlier events, the features of a young stream got no minimum event time. That brought this bug back
+for a stream's first thirtieth of its retention, and a test pinned it. The first tester's script showed it again.
+
+From feature level 4, such a windowless feature skips a range instead: the records that were stored and expired at its `apply`. Earlier events that arrive later count.
+`promote` compares the range's end as it does a minimum time, and a range from fast clocks is repaired in the same way. Before level 4, the feature has a minimum time, as in 0.3.0.
+
+**Tests.** `VersionRulesTest`, two of whose cases had pinned the horizon and now pin the retention, `FeatureChecker`, `YoungStreamPromotionTest` and `PrematureFeatureTest`.

@@ -82,13 +82,13 @@ final class HistoryCheck {
     boolean replacesUnbounded =
         isUnbounded(feature) ? !unbounded.isEmpty() : unbounded.equals(previous);
     if (replacesUnbounded
-        && unbounded.stream().allMatch(other -> feature.minEventTime() > other.minEventTime())
+        && unbounded.stream().allMatch(other -> feature.computeStartTime() > other.computeStartTime())
         && !(hasFullHistory
             && PromotionCheck.isStreamAgeBelowThreshold(catalog, feature.streamId()))
-        && canExcludeEvents(getStream(feature), feature.minEventTime())) {
+        && canExcludeEvents(getStream(feature), feature.computeStartTime())) {
       changes.add(
           "its %s lacks the values from before %s"
-              .formatted(name, Instant.ofEpochMilli(feature.minEventTime())));
+              .formatted(name, Instant.ofEpochMilli(feature.computeStartTime())));
     }
     long windowStartTime =
         isUnbounded(feature) ? 0 : timeMillis - feature.windowMillis() - feature.resolutionMillis();

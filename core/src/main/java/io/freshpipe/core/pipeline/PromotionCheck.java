@@ -81,7 +81,7 @@ public final class PromotionCheck {
       Map<Integer, Long> times = new LinkedHashMap<>();
       for (Feature feature : view.definition().features()) {
         if (coveredStreams.contains(Map.entry(view.definition().name(), feature.streamId()))) {
-          times.merge(feature.streamId(), feature.minEventTime(), Math::max);
+          times.merge(feature.streamId(), feature.computeStartTime(), Math::max);
         }
       }
       if (!times.isEmpty()) {
@@ -93,7 +93,7 @@ public final class PromotionCheck {
 
   static boolean isStreamAgeBelowThreshold(Catalog catalog, int streamId) {
     StreamSchema stream = catalog.findStream(streamId);
-    return stream != null && !HistoryCheck.canExcludeEvents(stream, stream.retentionHorizon());
+    return stream != null && ((!stream.mayHaveExpiredEvents() && !stream.hasLoweredHorizon()) || !HistoryCheck.canExcludeEvents(stream, stream.retentionHorizon()));
   }
 
   private static Map<String, String> describeTypes(ViewDefinition view, Catalog catalog) {

@@ -7,7 +7,6 @@ import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult.Status;
-import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.partition.LogTuning;
 import java.util.List;
 import java.util.Map;
@@ -34,22 +33,26 @@ class YoungStreamPromotionTest {
 
   @ParameterizedTest
   @CsvSource({
-    "payments, 3600, false, OK",
-    "refunds, 5, false, OK",
-    "payments, 5, false, CONFLICT",
-    "payments, 3600, true, OK",
-    "payments, 5, true, CONFLICT"
+    "3, payments, 3600, false, OK",
+    "3, refunds, 5, false, OK",
+    "3, payments, 5, false, CONFLICT",
+    "3, payments, 3600, true, OK",
+    "3, payments, 5, true, CONFLICT",
+    "4, payments, 3600, false, OK",
+    "4, refunds, 5, false, OK",
+    "4, payments, 5, false, CONFLICT",
+    "4, payments, 3600, true, OK",
+    "4, payments, 5, true, CONFLICT",
   })
   void promotionRequiresForceOnlyIfAnEventHasExpired(
-      String stream, long remainingSeconds, boolean isReloaded, Status expected) {
-    // From the next level on, a feature of a young stream has no earliest event time.
+      int featureLevel, String stream, long remainingSeconds, boolean isReloaded, Status expected) {
     SimulatedCluster.Shape shape =
         new SimulatedCluster.Shape(
             3, 0, 2, Timeline.MILLISECOND, 1L << 30, 1L << 30, 3_600_000, LogTuning.DEFAULT);
     try (DirectedCluster test =
         new DirectedCluster(
             SimulatedCluster.createAtFeatureLevel(
-                new SplittableRandom(1), shape, FeatureLevels.FOURTH - 1))) {
+                new SplittableRandom(1), shape, featureLevel))) {
       test.applyPipeline(1, PIPELINE.formatted(1, "note"));
       test.waitUntilReady("cards", 1);
       long eventTime = test.timeline.getWallMillis() - RETENTION_MILLIS + remainingSeconds * 1000;
@@ -74,7 +77,7 @@ class YoungStreamPromotionTest {
   }
 
   @Test
-  void featureOfAYoungStreamHasAnEventThatHasJustLeftTheRetention() {
+  void featureOfAYoungStreamIgnoresAnEventThatHasJustLeftTheRetention() {
     try (DirectedCluster test = new DirectedCluster(3, 2)) {
       test.applyPipeline(1, PIPELINE.formatted(1, "note"));
       test.waitUntilReady("cards", 1);
@@ -87,13 +90,24 @@ class YoungStreamPromotionTest {
       test.applyPipeline(1, PIPELINE.formatted(2, "card"));
       test.waitUntilReady("cards", 2);
 
-      assertThat(test.runCommand(1, new AdminCommand.Promote("cards", 2)).status())
-          .isEqualTo(Status.OK);
       assertThat(
               test.readKey(test.connectClient(), new KeyRead("cards", 2, "c"))
                   .features()
                   .getValue("text"))
-          .isEqualTo("c");
+          .isNull();
+    }
+  }
+
+  @Test
+  void promotionAfterALongerRetentionOfAYoungStreamNeedsNoForce() {
+    try (DirectedCluster test = new DirectedCluster(3, 2)) {
+      test.applyPipeline(1, PIPELINE.formatted(1, "note"));
+      test.waitUntilReady("cards", 1);
+      test.applyPipeline(1, PIPELINE.formatted(2, "card").replace("1d", "9d"));
+      test.waitUntilReady("cards", 2);
+
+      assertThat(test.runCommand(1, new AdminCommand.Promote("cards", 2)).status())
+          .isEqualTo(Status.OK);
     }
   }
 
