@@ -130,6 +130,7 @@ public final class MinEventTimeRepair {
     return feature.withHistoryLimits(
         Math.max(
             stream.computeMaxHorizon(),
-            feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW ? expiryTime : 0), stream.getExpiredRecords());
+            feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW ? expiryTime : 0),
+        stream.getExpiredRecords());
   }
 }

@@ -82,7 +82,8 @@ final class HistoryCheck {
     boolean replacesUnbounded =
         isUnbounded(feature) ? !unbounded.isEmpty() : unbounded.equals(previous);
     if (replacesUnbounded
-        && unbounded.stream().allMatch(other -> feature.computeStartTime() > other.computeStartTime())
+        && unbounded.stream()
+            .allMatch(other -> feature.computeStartTime() > other.computeStartTime())
         && !(hasFullHistory
             && PromotionCheck.isStreamAgeBelowThreshold(catalog, feature.streamId()))
         && canExcludeEvents(getStream(feature), feature.computeStartTime())) {

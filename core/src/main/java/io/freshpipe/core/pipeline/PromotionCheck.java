@@ -93,7 +93,9 @@ public final class PromotionCheck {
 
   static boolean isStreamAgeBelowThreshold(Catalog catalog, int streamId) {
     StreamSchema stream = catalog.findStream(streamId);
-    return stream != null && ((!stream.mayHaveExpiredEvents() && !stream.hasLoweredHorizon()) || !HistoryCheck.canExcludeEvents(stream, stream.retentionHorizon()));
+    return stream != null
+        && ((!stream.mayHaveExpiredEvents() && !stream.hasLoweredHorizon())
+            || !HistoryCheck.canExcludeEvents(stream, stream.retentionHorizon()));
   }
 
   private static Map<String, String> describeTypes(ViewDefinition view, Catalog catalog) {

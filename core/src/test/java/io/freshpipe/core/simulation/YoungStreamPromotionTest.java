@@ -51,8 +51,7 @@ class YoungStreamPromotionTest {
             3, 0, 2, Timeline.MILLISECOND, 1L << 30, 1L << 30, 3_600_000, LogTuning.DEFAULT);
     try (DirectedCluster test =
         new DirectedCluster(
-            SimulatedCluster.createAtFeatureLevel(
-                new SplittableRandom(1), shape, featureLevel))) {
+            SimulatedCluster.createAtFeatureLevel(new SplittableRandom(1), shape, featureLevel))) {
       test.applyPipeline(1, PIPELINE.formatted(1, "note"));
       test.waitUntilReady("cards", 1);
       long eventTime = test.timeline.getWallMillis() - RETENTION_MILLIS + remainingSeconds * 1000;
