@@ -95,6 +95,26 @@ class ErasedResendTest {
   }
 
   @Test
+  void batchCollectsARetryWhoseReportWasLost() throws IOException {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      cluster.postponeBatches();
+      writeEvent(cluster, createEvent(cluster, "retried", 0));
+      cluster.eraseKey("card", CARD, false);
+      Map<String, Object> retry = createEvent(cluster, "retried", 0);
+      writeEvent(cluster, retry);
+      restartNodes(cluster);
+      cluster.runSeconds(135);
+      assertThat(cluster.getErasures().getResendFilter().entries()).isEmpty();
+
+      cluster.eraseKey("card", "unknown", true);
+      cluster.waitUntilComplete();
+
+      assertThat(writeEvent(cluster, retry)).isEqualTo(WriteStatus.DUPLICATE);
+      assertThat(cluster.findCopies(CARD)).isEmpty();
+    }
+  }
+
+  @Test
   void restoreOfBackupWithoutTheEventSuppressesItsResend() throws IOException {
     SlowStore store = new SlowStore(storage.store(), () -> {});
     String backupId;
