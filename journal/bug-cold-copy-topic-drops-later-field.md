@@ -13,4 +13,10 @@ A node that lacks that version waits too. An `apply` does not end the wait, sinc
 The cluster cannot tell a repeated `apply` from a first one. So while the restore pauses expiry, which is the time for repeating changes, any new `start: latest` is [reported](bug-restored-later-topic-loss-is-unreported.md) until `accept-loss`.
 After that pause, or if the copy has no stream, the setting means only what it says.
 
+**Defects of those fixes,** found by an independent tester (a model).
+
+- A topic with `start: earliest` that was applied again was read before the next `apply` added a field. Every topic that starts during the pause is now held, which costs an `accept-loss` for a really new one too.
+- The removal of a held topic left fresh views without its unread records. It is now reported.
+- After a restore under 0.3.0, however old, the pause begins at `finalize-upgrade`, so a `start: latest` got a false report. The restore now records that it holds topics (`RetentionSuspension.holdsTopics`).
+
 **Test.** `ColdCopyTopicTest`.

@@ -52,7 +52,9 @@ final class HistoryRecorder {
         MetadataDelta.createHistoryDelta(
             metadata.version() + 1, addId(metadata, localHistory.isMarkedRestored()), Map.of());
     return metadata.awaitsTopicHolds()
-        ? delta.withCatalog(metadata, LaterTopics.recordUnknownChanges(metadata.catalog()))
+        ? delta.withCatalog(
+            metadata,
+            RetentionHorizons.recordRestore(LaterTopics.recordUnknownChanges(metadata.catalog())))
         : delta;
   }
 

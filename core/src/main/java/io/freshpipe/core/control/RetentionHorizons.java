@@ -60,7 +60,7 @@ final class RetentionHorizons {
                             .withMinAcceptedTime(
                                 stream.computeExpiryTime(timeMillis) - CLOCK_ERROR_MILLIS)
                             .withRetentionSuspension(
-                                epoch == 0 ? null : new RetentionSuspension(epoch, 0))
+                                epoch == 0 ? null : new RetentionSuspension(epoch, 0, false))
                         : stream)
             .toList());
   }
@@ -83,7 +83,7 @@ final class RetentionHorizons {
                     hasSuspension(stream, epoch)
                         ? stream
                         : stream.withRetentionSuspension(
-                            new RetentionSuspension(epoch, timeMillis)))
+                            new RetentionSuspension(epoch, timeMillis, isPending(stream))))
             .toList());
   }
 
@@ -92,7 +92,27 @@ final class RetentionHorizons {
     return suspension != null && suspension.restoreEpoch() == restoreEpoch;
   }
 
-  static boolean isSuspendedByRestore(StreamSchema stream, long timeMillis) {
+  /** Marks the streams of a cold copy that is restored at feature level 4. */
+  static Catalog recordRestore(Catalog restored) {
+    return restored.withStreams(
+        restored.streams().stream()
+            .map(stream -> stream.withRetentionSuspension(RetentionSuspension.PENDING))
+            .toList());
+  }
+
+  /** Returns whether an {@code apply} may repeat one that the restore of a cold copy has lost. */
+  static boolean holdsTopics(StreamSchema stream, long timeMillis) {
+    RetentionSuspension suspension = stream.retentionSuspension();
+    return suspension != null
+        && suspension.holdsTopics()
+        && (isPending(stream) || isSuspendedByRestore(stream, timeMillis));
+  }
+
+  private static boolean isPending(StreamSchema stream) {
+    return RetentionSuspension.PENDING.equals(stream.retentionSuspension());
+  }
+
+  private static boolean isSuspendedByRestore(StreamSchema stream, long timeMillis) {
     RetentionSuspension suspension = stream.retentionSuspension();
     return suspension != null
         && Math.abs(timeMillis - suspension.startTime())

@@ -17,14 +17,14 @@ final class TopicLoads {
 
   /**
    * Ends the loads of the topics that {@code applied} replaces, and opens those of its new ones.
-   * Shortly after the restore of a cold copy, it also records those that skip records.
+   * After the restore of a cold copy, it also holds and reports them.
    */
   static Catalog updateLoads(Catalog previous, Catalog applied, long timeMillis) {
     boolean followsRestore =
         previous.streams().stream()
-            .anyMatch(stream -> RetentionHorizons.isSuspendedByRestore(stream, timeMillis));
+            .anyMatch(stream -> RetentionHorizons.holdsTopics(stream, timeMillis));
     return mapTopics(
-        followsRestore ? LaterTopics.recordLatestStarts(previous, applied) : applied,
+        LaterTopics.recordRepeatedChanges(previous, applied, followsRestore),
         stream -> {
           StreamSchema earlier = previous.findStream(stream.id());
           StreamTopic topic =

@@ -81,17 +81,32 @@ public final class LaterTopics {
   }
 
   /**
-   * Adds a topic change for each topic that {@code applied} starts at its end. After the restore of
-   * a cold copy, that may repeat an {@code apply}, and skip the records since the first one.
+   * Records the topics that {@code applied} ends or starts after the restore of a cold copy. One
+   * that ends while it is held has unread records.
+   *
+   * @param mayRepeatApply whether a new topic may be one that the source has read. It is held, and
+   *     with {@code start: latest} it also skips records.
    */
-  public static Catalog recordLatestStarts(Catalog previous, Catalog applied) {
+  public static Catalog recordRepeatedChanges(
+      Catalog previous, Catalog applied, boolean mayRepeatApply) {
     Map<String, LaterChanges> changesByName = new HashMap<>(applied.getLaterChanges());
     for (StreamSchema stream : applied.streams()) {
       StreamSchema earlier = previous.findStream(stream.id());
-      if (stream.getTopic().hasReader()
-          && stream.getTopic().start() == StreamTopic.Start.LATEST
-          && (earlier == null || !TopicKey.of(earlier).equals(TopicKey.of(stream)))) {
+      LaterChanges changes = changesByName.get(stream.name());
+      if (changes != null
+          && changes.isUnknown()
+          && earlier != null
+          && earlier.getTopic().hasReader()
+          && hasEnded(TopicKey.of(earlier), stream)) {
         changesByName.merge(stream.name(), LaterChanges.TOPIC_CHANGE, LaterChanges::merge);
+      }
+      if (mayRepeatApply
+          && stream.getTopic().hasReader()
+          && (earlier == null || !TopicKey.of(earlier).equals(TopicKey.of(stream)))) {
+        changesByName.merge(stream.name(), LaterChanges.UNKNOWN, LaterChanges::merge);
+        if (stream.getTopic().start() == StreamTopic.Start.LATEST) {
+          changesByName.merge(stream.name(), LaterChanges.TOPIC_CHANGE, LaterChanges::merge);
+        }
       }
     }
     return applied.withLaterChanges(changesByName);

@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.ControlPlane;
+import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.topic.RestoredTopicHold;
 import io.freshpipe.protocol.catalog.LaterChanges;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,8 +73,8 @@ class ColdCopyTopicTest {
 
   @ParameterizedTest
   @CsvSource({"true, latest, true", "true, earliest, false", "false, latest, false"})
-  void repeatedLatestStartIsReported(boolean isRestored, String start, boolean isReported)
-      throws IOException {
+  void repeatedTopicIsHeldAndALatestStartIsReported(
+      boolean isRestored, String start, boolean isReported) throws IOException {
     if (isRestored) {
       restoreBackup();
     }
@@ -80,11 +84,51 @@ class ColdCopyTopicTest {
     test.applyPipeline(1, pipeline.formatted(start));
 
     assertThat(hasRestoreSource("refunds")).isEqualTo(isReported);
-    assertThat(findWaitReason("refunds")).isNull();
+    assertThat(findWaitReason("refunds") != null).isEqualTo(isRestored);
     test.runCommand(1, new AdminCommand.AcceptRestoreLoss("refunds"));
     test.applyPipeline(
         1, pipeline.formatted(start).replace("{topic", "{fields: {fee: long}, topic"));
     assertThat(hasRestoreSource("refunds")).isFalse();
+    assertThat(findWaitReason("refunds")).isNull();
+  }
+
+  @Test
+  void removalOfAHeldTopicIsReported() throws IOException {
+    restoreBackup();
+    startNodes(fixture.listNodeIds());
+
+    test.applyPipeline(1, "streams: {logins: {topic: none}}");
+
+    assertThat(hasRestoreSource("logins")).isTrue();
+  }
+
+  @Test
+  void finalizationAfterAnEarlierRestoreHoldsNoTopic() throws IOException {
+    try (DirectedCluster upgraded =
+        new DirectedCluster(
+            SimulatedCluster.createAtFeatureLevel(
+                new SplittableRandom(1),
+                SimulatedCluster.Shape.SINGLE_PARTITION,
+                FeatureLevels.FOURTH - 1))) {
+      upgraded.applyPipeline(1, PIPELINE);
+      upgraded.timeline.runFor(2 * SECOND);
+      upgraded.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+      for (SimulatedMachine machine : upgraded.cluster.getMachines()) {
+        ControlPlane.markRestored(
+            machine.getDisk().getFiles(), Instant.ofEpochMilli(upgraded.timeline.getWallMillis()));
+        machine.setNextRelease(true);
+        machine.startProcess();
+      }
+      upgraded.timeline.runFor(10 * SECOND);
+      assertThat(upgraded.runCommand(1, new AdminCommand.FinalizeUpgrade()).status())
+          .isEqualTo(AdminResult.Status.OK);
+      upgraded.timeline.runFor(5 * SECOND);
+
+      upgraded.applyPipeline(
+          1, "streams: {refunds: {topic: {cluster: main, name: b, start: latest}}}");
+
+      assertThat(upgraded.cluster.getNewestMetadata().catalog().getLaterChanges()).isEmpty();
+    }
   }
 
   private boolean hasRestoreSource(String streamName) {
