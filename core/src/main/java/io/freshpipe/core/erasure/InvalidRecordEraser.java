@@ -370,8 +370,14 @@ public final class InvalidRecordEraser {
 
     /** Masks {@code scalar} if it has, as a whole word, a key that {@code filter} accepts. */
     private void searchScalar(Scalar scalar, byte[] text, Predicate<Erasure> filter) {
+      // Java writes a double of 8 digits or more with an exponent.
+      String integer =
+          scalar.token() == JsonToken.VALUE_NUMBER_FLOAT
+              ? LongKeys.findCanonicalKey(scalar.text())
+              : null;
+      String words = integer == null ? scalar.text() : scalar.text() + " " + integer;
       if (recordSearch != null
-          && !recordSearch.findWords(scalar.text().getBytes(UTF_8), filter).isEmpty()) {
+          && !recordSearch.findWords(words.getBytes(UTF_8), filter).isEmpty()) {
         maskScalar(scalar, text);
         // The reason may quote an abbreviation of the value.
         searchReason(recordSearch, filter);

@@ -70,6 +70,7 @@ class InvalidRecordEraserTest {
           {"amount":1250,,"card_id":"j\\u00e9="        | {"amount":1250,,"card_id":"********"
           {"card_id":"card-10000                       | {"card_id":"**********
           {"card_id":"c-1  ","merchant.id":" 01250"}   | {"card_id":"*****","merchant.id":"******"}
+          {"merchant.id":7,"old":4.111111111111111E15} | {"merchant.id":7,"old":"******************"}
           {"merchant.id":"1250,0"}                     | {"merchant.id":"******"}
           {"merchant.id":-1250,"card_id":"c-1-2","event_time":"1250-01-01"} |
           {"merchant.id":7,"old":{"merchant":{"id":1250}}} | {"merchant.id":7,"old":{"merchant":{"id":"**"}}}
