@@ -5,33 +5,25 @@ Independent testers (models) and reviews noted these while reading the code. Non
 ## Loss or wrong answer
 
 - Seen: on data from before 0.2.0, an added key counts a whole-second row and its live copy once where other keys count two, and a retry that was a `DUPLICATE` counts after the upgrade.
-- After a reset, a topic's stored position has no leader epoch until it advances, so a second truncation while no reader runs may go unnoticed.
-- A cold copy has no later catalog, so its topics are read at once, without later fields, keys or a longer retention.
-- A restore of `latest` may miss a topic that was both added and removed after its early positions. The later changes of a stream that is never created again would make a new stream of that name stale.
-- A restore sees only the newest later catalogs, so a setting that was changed and changed back holds no topic.
-- A restored cluster that is rolled back to 0.3.0 before its pipeline is applied again holds no topic, and keeps the source `restore:topics` until it is upgraded.
-- A disk from before `accept-loss --object` that returns after the batch may keep that object's records.
-- Seen in 74 answers of 6,000 random histories, and not analyzed: ids of an erased key that are reused for minutes count differently under an added key and under an original one, in both directions.
-  In one, a backfill row was erased, its id came again with a new time 100 s later, and the added key lacked that event. A masked alias's copy may also restart its resend window.
-- An invalid record that a producer sends to the Kafka port after an erasure loses only its key fields until the next batch.
-- A late event that is written partially after its erasure's batch, and retried with a new time, stays a later event under the other entity.
-- `openSource` after a stream's recreation discards all holds, also that of an event which a client with an outdated catalog wrote after it.
+- A restored cluster that is rolled back to 0.3.0 before its pipeline is applied again holds no topic.
+- A replacement that gives a stream its first topic is not reported at the restore of a newer backup in which that stream has a higher generation.
+- A replica that gets a new topic's catalog after the first reader has reached Kafka can give a `FRESH` decision whose training row counts as imported.
+- An `accept-loss` that is repeated after a 503 may accept the next loss too.
+- A write that waits at its leader for over 1 s after its catalog check may lose a new field, unmarked, in its training row.
+- Seen once: importing an export into its own stream after an erasure makes the surrogate a key.
+- A disk from before `accept-loss --object` may keep the lost records if it leads before its downloads end, or seals them from its WAL.
 - Seen in a mixed cluster with 0.3.0: an upgraded node returned an erased key in another entity's `last`, and the new Python client returned a lower offset later in one call.
-- Seen once: `group_by: trim(card_id || ':' || country)` kept an erased key's count, unmarked, until the batch.
-- `freshpipe test` uses the local JDK's time zone rules.
 - Seen in a mixed cluster with 0.3.0: a `DUPLICATE` had another `source_time` than its stored copy, and one retry through a 0.3.0 node moved backward.
 
 ## Crash or outage
 
-- Seen twice: a new cluster with `local_history: 5s` evicted nothing within 290 s. After a store's pause of 10 minutes on saturated CPUs, uploads took 219 s to catch up.
+- Seen: after a store's pause of 10 minutes on saturated CPUs, uploads took 219 s to catch up.
 - During a rekey, `erase` scans all partitions in turn, and may time out although the key is erased.
 - A topic with much invalid binary data may stay behind while erasures keep arriving, since each such record is then searched.
-- Seen: with two lost objects, one `accept-loss --object` waits until the other is accepted.
-- A single event or Snappy block above the free heap times out instead of being refused.
+- Much undecodable data with old timestamps may time out a Kafka producer, since its write waits for that search.
+- At their limits, erasures and their ids encode to 109 MB, and by estimate to over 130 MB if all ids are of late events. A peer frame has 134 MB.
+- A replica of 0.3.0 ignores a scan's filter of ids, so in a mixed cluster a rekey with retries can fetch a key's whole history for each page.
 - A change of leader after a long warm-up wait can end a shutdown before a failed peer's removal.
-- A renamed `wal.damaged-ID` directory that cannot be deleted may keep erasures from completing.
-- Seen: a restore of 16 minutes of 5 s segments took 270 s on four CPUs, and `cluster up` waits 300 s.
-- Seen: a node that was down for longer than the deletion delay logs failed builds, since the store has no object. Each later build's success was not checked.
 - Seen once each: `split-faults` took 190 s against 174 s on 0.3.0, and `full-disk` aborted at a load factor of 0.25, at which 0.3.0 passed.
 - Seen on saturated CPUs: in a loaded upgrade, nodes were unready for over 90 s three times. Three rekeys took over 40 s; one's holds timed out and started again.
 - Seen once: with heaps of 200 MiB, HTTP writes waited 9 s for request memory.
@@ -54,13 +46,10 @@ Independent testers (models) and reviews noted these while reading the code. Non
 
 ## Misleading reports
 
-- Seen once, on overloaded CPUs: `rejected_records` stayed 0 for 10 s after a restart of all nodes, which failed `KafkaIntegrationTest`.
-- The pause after a count of invalid records is 20 times its duration, including its wait for a worker, which may explain that.
-- The status gives no reason while a rekey's scan of its source is throttled. A write that a rekey holds times out with "no response from the leader".
-- Seen: `accept-loss --object` advises a backfill even if a follower had all of the events.
+- Seen: `status` has no problem for a node with no space above `disk_reserve` until writes are blocked.
+- Seen: a rekey showed 100% while it had much to copy. The percentage covers only the history before its start.
 - Seen once, on busy CPUs: for 36 s, `PURGING` had only a generic reason. A rebuild that is not throttled has none.
 - Seen: a held topic shows a lag of 0 in `status`, beside its problem.
-- Seen: a computed group that is invalid for the event's stream gives HTTP 503, although no retry can succeed.
 
 ## Splits, erasures and exports
 
