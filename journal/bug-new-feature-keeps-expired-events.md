@@ -18,6 +18,9 @@ lack values.
 for a stream's first thirtieth of its retention, and a test pinned it. The first tester's script showed it again.
 
 From feature level 4, such a windowless feature skips a range instead: the records that were stored and expired at its `apply`. Earlier events that arrive later count.
-`promote` compares the range's end as it does a minimum time, and a range from fast clocks is repaired in the same way. Before level 4, the feature has a minimum time, as in 0.3.0.
+A range from fast clocks is repaired in the same way. Before level 4, the feature has a minimum time, as in 0.3.0.
+
+A review (a model) found that comparing only the ends let `promote` drop values without `--force`: after a longer retention, the active feature counts events before the end of its own range.
+`promote` now compares the minimum times, and each range that the active feature lacks.
 
 **Tests.** `VersionRulesTest`, two of whose cases had pinned the horizon and now pin the retention, `FeatureChecker`, `YoungStreamPromotionTest` and `PrematureFeatureTest`.

@@ -82,8 +82,7 @@ final class HistoryCheck {
     boolean replacesUnbounded =
         isUnbounded(feature) ? !unbounded.isEmpty() : unbounded.equals(previous);
     if (replacesUnbounded
-        && unbounded.stream()
-            .allMatch(other -> feature.computeStartTime() > other.computeStartTime())
+        && unbounded.stream().allMatch(other -> mayIgnoreRecordsOf(feature, other))
         && !(hasFullHistory
             && PromotionCheck.isStreamAgeBelowThreshold(catalog, feature.streamId()))
         && canExcludeEvents(getStream(feature), feature.computeStartTime())) {
@@ -108,6 +107,16 @@ final class HistoryCheck {
                 changes.add(
                     "its %s reads field %s, which events from before %s lack"
                         .formatted(name, field.name(), Instant.ofEpochMilli(field.addedTime()))));
+  }
+
+  /** A range has no record that arrives later, so {@code other} can count some before its end. */
+  private static boolean mayIgnoreRecordsOf(Feature feature, Feature other) {
+    return feature.minEventTime() > other.minEventTime()
+        || feature.getExpiredRecords().ranges().stream()
+            .anyMatch(
+                range ->
+                    range.endTime() > other.minEventTime()
+                        && !other.getExpiredRecords().ranges().contains(range));
   }
 
   /**

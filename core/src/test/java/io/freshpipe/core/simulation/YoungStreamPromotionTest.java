@@ -110,6 +110,38 @@ class YoungStreamPromotionTest {
     }
   }
 
+  /** The active feature's range ends later, but has no record that arrived after its apply. */
+  @ParameterizedTest
+  @CsvSource({"3600, OK", "5, CONFLICT"})
+  void promotionRequiresForceIfAnEventOfALongerRetentionHasExpired(
+      long remainingSeconds, Status expected) {
+    try (DirectedCluster test = new DirectedCluster(3, 2)) {
+      String streams = PIPELINE.substring(0, PIPELINE.indexOf("views:"));
+      test.applyPipeline(1, streams);
+      test.applyPipeline(1, PIPELINE.formatted(1, "note"));
+      test.waitUntilReady("cards", 1);
+      test.applyPipeline(1, streams.replace("1d", "9d"));
+      test.timeline.runFor(5 * SECOND);
+      long eventTime =
+          test.timeline.getWallMillis() - 9 * RETENTION_MILLIS + remainingSeconds * 1000;
+      Map<String, ?> event =
+          Map.of("event_id", "a", "event_time", eventTime, "card", "c", "note", "n");
+      SimulatedClient client = test.connectClient();
+      assertThat(test.writeEvents(client, "payments", List.of(event)))
+          .allMatch(WriteResult::isAcknowledged);
+      test.timeline.runFor(10 * SECOND);
+      test.applyPipeline(1, PIPELINE.formatted(2, "card").replace("1d", "9d"));
+      test.waitUntilReady("cards", 2);
+
+      assertThat(List.of(1, 2))
+          .map(version -> test.readKey(client, new KeyRead("cards", version, "c")).features())
+          .map(features -> features.getValue("text"))
+          .containsExactly("n", expected == Status.OK ? "c" : null);
+      assertThat(test.runCommand(1, new AdminCommand.Promote("cards", 2)).status())
+          .isEqualTo(expected);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"5, OK", "180, CONFLICT"})
   void youngStreamExemptsNoOtherStream(long streamAgeSeconds, Status expected) {
