@@ -36,7 +36,7 @@
     <dependency>
       <groupId>dev.hardwood</groupId>
       <artifactId>hardwood-core</artifactId>
-      <version>1.1.0.Final</version>
+      <version>1.0.1.Final</version>
     </dependency>
     <!-- The Brotli codec of Parquet files. A package runs on either architecture. -->
     <dependency>

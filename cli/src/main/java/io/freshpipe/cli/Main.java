@@ -106,8 +106,12 @@ public final class Main {
   public static void main(String[] arguments) {
     // Inspecting the other commands would add half a second to a node's restart.
     boolean isNode = arguments.length > 0 && arguments[0].equals("node");
-    System.exit(
-        createCommandLine(isNode ? List.of(NodeCommand.class) : COMMANDS).execute(arguments));
+    CommandLine commandLine = createCommandLine(isNode ? List.of(NodeCommand.class) : COMMANDS);
+    try {
+      System.exit(commandLine.execute(arguments));
+    } catch (OutOfMemoryError e) {
+      System.exit(reportFailure(e, commandLine));
+    }
   }
 
   /** Returns the command tree with its error handling. Tests redirect its output. */
@@ -137,7 +141,7 @@ public final class Main {
     return ExitCode.USAGE;
   }
 
-  private static int reportFailure(Exception exception, CommandLine command) {
+  private static int reportFailure(Throwable exception, CommandLine command) {
     command.getErr().println("error: " + describeFailure(exception));
     if (System.getenv("FRESHPIPE_DEBUG") != null) {
       exception.printStackTrace(command.getErr());
@@ -156,6 +160,9 @@ public final class Main {
       case NoSuchFileException missing -> missing.getFile() + ": no such file or directory";
       case AccessDeniedException denied -> denied.getFile() + ": permission denied";
       case FileSystemException other when other.getReason() == null -> other.toString();
+      case OutOfMemoryError _ ->
+          "out of memory (%s) with a Java heap of %d MiB; raise -Xmx in FRESHPIPE_JAVA_OPTIONS"
+              .formatted(message, Runtime.getRuntime().maxMemory() >> 20);
       case NullPointerException _, IndexOutOfBoundsException _, ClassCastException _ ->
           "internal error: " + failure + " (set FRESHPIPE_DEBUG=1 for the stack trace)";
       default -> message == null ? failure.toString() : message;

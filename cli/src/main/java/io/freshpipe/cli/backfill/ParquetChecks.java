@@ -1,15 +1,13 @@
 package io.freshpipe.cli.backfill;
 
 import dev.hardwood.internal.metadata.PageHeader;
-import dev.hardwood.internal.schema.LeafAnnotation;
 import dev.hardwood.internal.thrift.PageHeaderReader;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.Encoding;
-import dev.hardwood.metadata.PageType;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
-import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.schema.SchemaNode;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -24,6 +22,9 @@ import java.util.List;
 
 /** Refuses the Parquet files that the library would misread without an error, or never finish. */
 final class ParquetChecks {
+  /** The library allocates 3 batches of at least 16,384 values, with 36 bytes for each string. */
+  private static final long MIN_STRING_COLUMN_BYTES = 3 * 16_384 * 36;
+
   private static final int MAGIC_BYTES = 4;
 
   /** The footer's length and the magic number. */
@@ -66,19 +67,21 @@ final class ParquetChecks {
     }
   }
 
-  /** The library ignores an invalid annotation, so a decimal would lose its scale. */
-  static void checkAnnotation(SchemaNode.PrimitiveNode column, List<SchemaElement> elements)
-      throws IOException {
-    String fault =
-        LeafAnnotation.dropFault(
-            elements.stream()
-                .filter(SchemaElement::isPrimitive)
-                .toList()
-                .get(column.columnIndex()));
-    if (fault != null) {
+  /** Throws if the library's buffers for {@code columns} alone exceed the heap. */
+  static void checkHeap(List<SchemaNode> columns) throws IOException {
+    long stringColumnCount =
+        columns.stream()
+            .filter(
+                column ->
+                    column instanceof SchemaNode.PrimitiveNode primitive
+                        && primitive.type() == PhysicalType.BYTE_ARRAY)
+            .count();
+    long requiredBytes = stringColumnCount * MIN_STRING_COLUMN_BYTES;
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    if (requiredBytes > heapBytes) {
       throw new IOException(
-          "column '%s' has an invalid logical type: %s; rewrite the file"
-              .formatted(column.name(), fault));
+          "%d string columns need over %d MiB, but the Java heap has %d MiB; raise -Xmx in FRESHPIPE_JAVA_OPTIONS"
+              .formatted(stringColumnCount, requiredBytes >> 20, heapBytes >> 20));
     }
   }
 
@@ -124,9 +127,9 @@ final class ParquetChecks {
         break;
       }
       chunk.position(chunk.position() + reader.getBytesRead() + page.compressedPageSize());
-      if (page.type() == PageType.DATA_PAGE_V2) {
+      if (page.type() == PageHeader.PageType.DATA_PAGE_V2) {
         valueCount += page.dataPageHeaderV2().numValues();
-      } else if (page.type() == PageType.DATA_PAGE) {
+      } else if (page.type() == PageHeader.PageType.DATA_PAGE) {
         valueCount += page.dataPageHeader().numValues();
         if (column.maxDefinitionLevel() > 0
             && page.dataPageHeader().definitionLevelEncoding() == Encoding.BIT_PACKED) {

@@ -79,6 +79,7 @@ final class ParquetSource implements RowSource {
           bindings.add(bindColumn(property, column, source.path(), groups));
         }
       }
+      ParquetChecks.checkHeap(bindings.stream().map(binding -> binding.column().node()).toList());
       this.rows = file.buildRowReader().projection(createProjection(bindings)).build();
     } catch (IOException | InvalidInputException e) {
       file.close();
@@ -133,6 +134,10 @@ final class ParquetSource implements RowSource {
   }
 
   private static IOException createDecodingError(long rowCount, RuntimeException cause) {
+    // The library wraps the errors of its threads.
+    if (cause.getCause() instanceof OutOfMemoryError error) {
+      throw error;
+    }
     return new IOException(
         "the Parquet data after row " + rowCount + " cannot be decoded: " + cause.getMessage(),
         cause);
@@ -186,7 +191,6 @@ final class ParquetSource implements RowSource {
       throw new IOException(
           "field '" + property.name() + "' is a scalar, but its column is nested or repeated");
     }
-    ParquetChecks.checkAnnotation(primitive, file.getFileMetaData().schema());
     ParquetChecks.checkColumn(path, primitive, groups);
     return new Binding(
         property,
@@ -203,9 +207,10 @@ final class ParquetSource implements RowSource {
     if (columns.stream().flatMap(Column::streamPath).anyMatch(name -> name.contains("."))) {
       return ColumnProjection.all();
     }
+    // A name with no dot would select the first leaf with that name, at any depth.
     return ColumnProjection.columns(
         columns.stream()
-            .map(column -> String.join(".", column.streamPath().toList()))
+            .map(column -> String.join(".", column.streamPath().toList()) + ".")
             .toArray(String[]::new));
   }
 

@@ -137,17 +137,14 @@ final class ParquetSourceTest {
 
   /** The replaced bytes are the Thrift fields of the scale 2 and the precision 9. */
   @Test
-  void decimalWithAPrecisionAboveItsPhysicalTypeIsRefused() throws Exception {
+  void decimalWithAPrecisionAboveItsPhysicalTypeKeepsItsScale() throws Exception {
     Path file = writeFile("input", "12.5::DECIMAL(9, 2) AS amount", 1);
-    assertThat(readAmounts(file)).containsExactly("12.5");
     HexFormat hex = HexFormat.ofDelimiter(" ");
-    Files.write(
-        file,
-        hex.parseHex(
-            hex.formatHex(Files.readAllBytes(file)).replace("15 04 15 12", "15 04 15 14")));
+    String content = hex.formatHex(Files.readAllBytes(file));
+    assertThat(content).contains("15 04 15 12");
+    Files.write(file, hex.parseHex(content.replace("15 04 15 12", "15 04 15 14")));
 
-    assertThatThrownBy(() -> readAmounts(file))
-        .hasMessageContaining("column 'amount' has an invalid logical type");
+    assertThat(readAmounts(file)).containsExactly("12.5");
   }
 
   @Test
