@@ -6,6 +6,9 @@
 
 **Fix.** A trim of spaces keeps the separators. If a separator has outer spaces, the search also tries the value that ends without them.
 
+A review found that the erasure of `c-17` then also emptied the group of `C-17` until the batch, since one flag stood for both a trim and a change of case. `trim(card)` and `substring` had the same error before.
+An embedding now names its `Conversion`, and a trimmed value is searched by the exact hash. Only an erased key with surrounding spaces also needs its folded hash, which ignores case.
+
 **Cost.** None.
 
-**Tests.** `PendingErasureTest#trimmedGroupLosesOnlyTheErasedKeysEvents`, `EmbeddedVariablesTest`
+**Tests.** `PendingErasureTest#trimmedGroupLosesOnlyTheErasedKeysEvents`, `#trimmedValueOfAKeyWithSurroundingSpacesIsMasked`, `EmbeddedVariablesTest`

@@ -29,13 +29,20 @@ public final class EmbeddedVariables {
     }
   }
 
-  /**
-   * One occurrence of a variable in a result.
-   *
-   * @param isConverted whether the variable may be trimmed or in another case
-   */
-  public record Embedding(Boundary start, Boundary end, boolean isConverted) {
-    public static final Embedding UNCHANGED = new Embedding(Boundary.EDGE, Boundary.EDGE, false);
+  /** What an expression may do to a variable's text. */
+  public enum Conversion {
+    NONE,
+    TRIM,
+    CASE_OR_TRIM;
+
+    Conversion withTrim() {
+      return this == NONE ? TRIM : this;
+    }
+  }
+
+  /** One occurrence of a variable in a result. */
+  public record Embedding(Boundary start, Boundary end, Conversion conversion) {
+    public static final Embedding UNCHANGED = new Embedding(Boundary.EDGE, Boundary.EDGE, Conversion.NONE);
   }
 
   private final SqlSyntax syntax;
@@ -73,7 +80,7 @@ public final class EmbeddedVariables {
             case "concat" -> analyzeConcatenation(listArguments(function));
             case "lower", "upper" ->
                 analyzeExpression(listArguments(function).getFirst())
-                    .map(inner -> new Embedding(inner.start(), inner.end(), true));
+                    .map(inner -> new Embedding(inner.start(), inner.end(), Conversion.CASE_OR_TRIM));
             case "trim", "ltrim", "rtrim" -> analyzeTrim(listArguments(function));
             case "substring", "substr" -> analyzeTruncation(listArguments(function).getFirst());
             default -> analyzeSelection(function);
@@ -96,7 +103,7 @@ public final class EmbeddedVariables {
     for (Embedding inner : analyzeExpression(arguments.getFirst()).distinct().toList()) {
       for (Boundary start : listTrimmedBoundaries(inner.start(), "\\A\\p{Zs}+")) {
         for (Boundary end : listTrimmedBoundaries(inner.end(), "\\p{Zs}+\\z")) {
-          embeddings.add(new Embedding(start, end, true));
+          embeddings.add(new Embedding(start, end, inner.conversion().withTrim()));
         }
       }
     }
@@ -119,7 +126,7 @@ public final class EmbeddedVariables {
                 new Embedding(
                     inner.start().equals(Boundary.EDGE) ? Boundary.EDGE : Boundary.UNKNOWN,
                     inner.end().equals(Boundary.EDGE) ? Boundary.EDGE : Boundary.UNKNOWN,
-                    true));
+                    inner.conversion().withTrim()));
   }
 
   private Stream<Embedding> analyzeConcatenation(List<? extends Expression> operands) {
@@ -130,7 +137,7 @@ public final class EmbeddedVariables {
             new Embedding(
                 extendBoundary(inner.start(), operands.subList(0, index).reversed(), true),
                 extendBoundary(inner.end(), operands.subList(index + 1, operands.size()), false),
-                inner.isConverted()));
+                inner.conversion()));
       }
     }
     return embeddings.stream();

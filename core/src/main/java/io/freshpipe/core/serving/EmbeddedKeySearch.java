@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.freshpipe.core.erasure.KeySearch;
 import io.freshpipe.core.expression.EmbeddedVariables;
 import io.freshpipe.core.expression.EmbeddedVariables.Boundary;
+import io.freshpipe.core.expression.EmbeddedVariables.Conversion;
 import io.freshpipe.core.expression.EmbeddedVariables.Embedding;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
@@ -31,7 +32,7 @@ final class EmbeddedKeySearch {
   /** An occurrence of a key field of {@code entity} in the result of an expression. */
   record EmbeddedKey(String entity, Embedding embedding) {}
 
-  private record IndexId(String entity, boolean isFolded) {}
+  private record IndexId(String entity, Conversion conversion) {}
 
   private record KeyIndex(Map<Long, List<Erasure>> erasuresByHash, BitSet keyLengths) {}
 
@@ -41,8 +42,13 @@ final class EmbeddedKeySearch {
   EmbeddedKeySearch(Erasures erasures, List<Erasure> pending) {
     secrets = erasures.secrets();
     for (Erasure erasure : pending) {
-      addKey(erasure, false, erasure.keyHash(), erasure.keyLength());
-      addKey(erasure, true, erasure.getFoldedKey().hash(), erasure.getFoldedKey().length());
+      FoldedKey folded = erasure.getFoldedKey();
+      addKey(erasure, Conversion.NONE, erasure.keyHash(), erasure.keyLength());
+      addKey(erasure, Conversion.CASE_OR_TRIM, folded.hash(), folded.length());
+      // A trim changes only a key with surrounding spaces, which only its folded hash then matches.
+      if (folded.length() != erasure.keyLength()) {
+        addKey(erasure, Conversion.TRIM, folded.hash(), folded.length());
+      }
     }
   }
 
@@ -78,14 +84,21 @@ final class EmbeddedKeySearch {
    * exceed {@link #MAX_HASHED_BYTES} since {@link #startAnswer}.
    */
   boolean tryFindErasures(String value, EmbeddedKey key, List<Erasure> found) {
+    Conversion conversion = key.embedding().conversion();
+    return (conversion != Conversion.TRIM || trySearchIndex(value, key, Conversion.NONE, found))
+        && trySearchIndex(value, key, conversion, found);
+  }
+
+  private boolean trySearchIndex(String value, EmbeddedKey key, Conversion conversion, List<Erasure> found) {
     Embedding embedding = key.embedding();
-    KeyIndex index = indexes.get(new IndexId(key.entity(), embedding.isConverted()));
+    KeyIndex index = indexes.get(new IndexId(key.entity(), conversion));
     if (index == null) {
       return true;
     }
-    String text = embedding.isConverted() ? FoldedKey.foldCase(value) : value;
+    boolean isFolded = conversion != Conversion.NONE;
+    String text = isFolded ? FoldedKey.foldCase(value) : value;
     byte[] bytes = text.getBytes(UTF_8);
-    Positions positions = findPositions(text, embedding);
+    Positions positions = findPositions(text, embedding, isFolded);
     // With one position, the cost is that of a plain key field.
     boolean isLimited = !embedding.start().isAnchored() || !embedding.end().isAnchored();
     for (int start = positions.starts().nextSetBit(0);
@@ -108,18 +121,17 @@ final class EmbeddedKeySearch {
     return true;
   }
 
-  private void addKey(Erasure erasure, boolean isFolded, long hash, int length) {
+  private void addKey(Erasure erasure, Conversion conversion, long hash, int length) {
     KeyIndex index =
         indexes.computeIfAbsent(
-            new IndexId(erasure.entity(), isFolded),
+            new IndexId(erasure.entity(), conversion),
             _ -> new KeyIndex(new HashMap<>(), new BitSet()));
     index.erasuresByHash().computeIfAbsent(hash, _ -> new ArrayList<>(1)).add(erasure);
     index.keyLengths().set(length);
   }
 
   /** A folded key has no surrounding spaces, so its positions exclude them. */
-  private static Positions findPositions(String text, Embedding embedding) {
-    boolean isFolded = embedding.isConverted();
+  private static Positions findPositions(String text, Embedding embedding, boolean isFolded) {
     Boundary start = embedding.start();
     Boundary end = embedding.end();
     String prefix = isFolded ? FoldedKey.foldCase(start.literal()) : start.literal();

@@ -21,12 +21,13 @@ class EmbeddedVariablesTest {
           coalesce("Card", 'none')                    ; <exact>
           UPPER(card)                                 ; <converted>
           coalesce(lower(trim(card)), card)           ; <converted>, <exact>
-          trim(BOTH FROM card)                        ; <converted>
-          trim(LEADING 'x' FROM card)                 ; <converted>
-          trim(card, 'x')                             ; <converted>
-          rtrim(card)                                 ; <converted>
-          substring(card FROM 1 FOR 20)               ; <converted>
-          substr(card, 1, 20)                         ; <converted>
+          trim(BOTH FROM card)                        ; <trimmed>
+          trim(LEADING 'x' FROM card)                 ; <trimmed>
+          trim(card, 'x')                             ; <trimmed>
+          trim(lower(card))                           ; <converted>
+          rtrim(card)                                 ; <trimmed>
+          substring(card FROM 1 FOR 20)               ; <trimmed>
+          substr(card, 1, 20)                         ; <trimmed>
           city || ':' || card || ' in ' || city       ; *:<exact> in *
           upper(concat('card ', card::VARCHAR))       ; card <converted>
           concat(card, city)                          ; <exact>*
@@ -34,10 +35,10 @@ class EmbeddedVariablesTest {
           (card || '') || ':'                         ; <exact>:
           'a' || 'b''' || concat('c', card, 'd') || 'e' ; ab'c<exact>de
           'a' || concat(city, card, city) || 'b'      ; *<exact>*
-          substring('ab' || card, 2)                  ; *<converted>
-          trim(card || ':' || city)                   ; <converted>:*
-          ltrim(city || ' x' || card)                 ; * x<converted>, x<converted>
-          trim(card || ':' || city, 'x')              ; <converted>*
+          substring('ab' || card, 2)                  ; *<trimmed>
+          trim(card || ':' || city)                   ; <trimmed>:*
+          ltrim(city || ' x' || card)                 ; * x<trimmed>, x<trimmed>
+          trim(card || ':' || city, 'x')              ; <trimmed>*
           card || ':' || card                         ; <exact>:*, *:<exact>
           """)
   void findsThePossiblePositionsOfAVariable(String sql, String expected) {
@@ -51,7 +52,7 @@ class EmbeddedVariablesTest {
   private static String formatEmbedding(Embedding embedding) {
     return (embedding.start().isAnchored() ? "" : "*")
         + embedding.start().literal()
-        + (embedding.isConverted() ? "<converted>" : "<exact>")
+        + switch (embedding.conversion()) { case NONE -> "<exact>"; case TRIM -> "<trimmed>"; case CASE_OR_TRIM -> "<converted>"; }
         + embedding.end().literal()
         + (embedding.end().isAnchored() ? "" : "*");
   }

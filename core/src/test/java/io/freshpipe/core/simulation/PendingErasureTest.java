@@ -349,6 +349,8 @@ class PendingErasureTest {
           trim(card || ':' || merchant)                    ; %s:7
           trim(BOTH FROM merchant || ' ' || card)          ; 7 %s
           rtrim(card || ' ' || if(amount > 99, 'big', '')) ; %s
+          trim(card)                                       ; %s
+          substring(card, 1, 20)                           ; %s
           """)
   void trimmedGroupLosesOnlyTheErasedKeysEvents(String expression, String groupFormat) {
     try (ErasureFixture cluster = createCluster(0)) {
@@ -365,7 +367,7 @@ class PendingErasureTest {
               .formatted(expression));
       cluster.test.waitUntilReady("trimmed", 1);
       cluster.postponeBatches();
-      List<String> cards = List.of("card-one", "card-one-b", "b-card-one");
+      List<String> cards = List.of("card-one", "card-one-b", "b-card-one", "CARD-ONE");
       cards.forEach(card -> writePayment(cluster, card, 0, card, 7, 1));
 
       cluster.eraseKey("card", "card-one", false);
@@ -373,29 +375,52 @@ class PendingErasureTest {
       assertThat(cards)
           .map(card -> new KeyRead("trimmed", 1, "7").withGroup(groupFormat.formatted(card)))
           .map(read -> cluster.test.readKey(cluster.client, read).features().getValue("total"))
-          .containsExactly(0L, 1L, 1L);
+          .containsExactly(0L, 1L, 1L, 1L);
+    }
+  }
+
+  @Test
+  void trimmedValueOfAKeyWithSurroundingSpacesIsMasked() {
+    try (ErasureFixture cluster = createCluster(0)) {
+      cluster.test.applyPipeline(
+          1,
+          """
+          views:
+            labels: {version: 1, entity: merchant, features: {cards: {stream: payments, function: last_n, n: 9, value: "trim(card)", window: 1d}}}
+          """);
+      cluster.test.waitUntilReady("labels", 1);
+      cluster.postponeBatches();
+      List.of(" Card-one ", "Card-two", "card-two")
+          .forEach(card -> writePayment(cluster, "e" + card, 0, card, 7, 1));
+
+      cluster.eraseKey("card", " Card-one ", false);
+      cluster.eraseKey("card", "Card-two", false);
+
+      assertThat(cluster.readFeature("labels", "7", "cards").toString())
+          .matches("\\[card-two, erased-\\w+, erased-\\w+]");
     }
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 2})
-  void lateEventDuringTheBatchAddsNoDistinctString(int indexNodeCount) {
+  @CsvSource({"0, false", "2, false", "0, true", "2, true"})
+  void lateEventDuringTheBatchAddsNoDistinctString(int indexNodeCount, boolean areIdsCollected) {
     try (ErasureFixture cluster = createCluster(indexNodeCount)) {
       cluster.writePayments(1);
       writePayment(cluster, "other", 0, OTHER_CARD, 8, 1);
-      startBatch(cluster, "card", CARD);
+      startBatch(cluster, "card", CARD, areIdsCollected);
       writePayment(cluster, "late", -10_000, CARD, 7, 1);
       writePayment(cluster, "first", -10_000, CARD, 8, 1);
       assertCountUntilComplete(cluster, "merchants", List.of("7", "8"), "cards");
     }
   }
 
-  @Test
-  void lateEventDuringTheBatchAddsNoDistinctLong() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateEventDuringTheBatchAddsNoDistinctLong(boolean areIdsCollected) {
     try (ErasureFixture cluster = createCluster(0)) {
       writePayment(cluster, "erased", 0, CARD, 7, 1);
       writePayment(cluster, "other", 0, CARD, 8, 1);
-      startBatch(cluster, "merchant", "7");
+      startBatch(cluster, "merchant", "7", areIdsCollected);
       writePayment(cluster, "late", -10_000, CARD, 7, 1);
       assertCountUntilComplete(cluster, "shops", List.of(CARD), "merchants");
     }
@@ -514,9 +539,14 @@ class PendingErasureTest {
     return cluster;
   }
 
-  private static void startBatch(ErasureFixture cluster, String entity, String key) {
+  /** Leaders store a late event with the surrogate only after the collection of ids. */
+  private static void startBatch(ErasureFixture cluster, String entity, String key, boolean waitsForCollection) {
     cluster.eraseKey(entity, key, true);
     cluster.test.waitUntil(() -> cluster.getErasures().getResendFilter().requestedId() > 0);
+    if (waitsForCollection) {
+      // By the batch's start, the end of the collection has reached the leaders.
+      cluster.test.waitUntil(() -> cluster.getErasures().progress().batchId() > 0);
+    }
   }
 
   private static void assertCountUntilComplete(
