@@ -34,6 +34,7 @@ Leaders now store surrogates only after the collection of ids, which ends only o
 
 So no rule for answers is right in both. Only history tells them apart, and that may be in the object store, on which reads must not depend.
 Withholding every value that is computed from a key field changes the second history's answer, for all keys and for as long as any erasure is pending. `PendingErasureTest#manyPendingErasuresChangeNoUnrelatedValue` forbids that.
+Naming such features as incomplete has the same scope: it would mark the correct answers of all keys nearly all the time, and still show the value. It was not built.
 Rows would have to keep the keys behind each value. For a sum, a `top_k` or a group, that is one entry for each contributing key, in every row of every cluster. For `first`, `last` and `last_n` it is one hash for each value, which is possible, but was not built.
 
 **Costs.** One SHA-256 for each returned key, and for each group that is a key, while an erasure is pending. During a batch, a read opens its row once more for each `count_distinct` of a key field. One SHA-256 for each possible position of a key in a computed string. From feature level 4, each erasure has one more hash, and a third if its key has upper case. A batch waits for the report of every running node before it starts. Until the batch, late events put the key into other entities' files.

@@ -52,7 +52,9 @@ public final class ApplyCommand implements Callable<Integer> {
       description = "Replays every feature of a new version, instead of reusing unchanged ones.")
   private boolean shouldRebuild;
 
-  @Option(names = "--force", description = "Allows a shorter retention, which deletes events.")
+  @Option(
+      names = "--force",
+      description = "Allows a change that deletes events, such as a shorter retention.")
   private boolean isForced;
 
   @Option(

@@ -12,7 +12,7 @@ public sealed interface AdminCommand {
    * @param maxRate the cap on each new replay in events a second, or 0 for none
    * @param rebuild whether new versions replay all features, instead of reusing stored ones
    * @param dryRun whether to report the changes without making them
-   * @param force whether a retention may become shorter
+   * @param force whether a change may delete events
    */
   record Apply(String yaml, long maxRate, boolean rebuild, boolean dryRun, boolean force)
       implements AdminCommand {

@@ -42,7 +42,8 @@ public final class EmbeddedVariables {
 
   /** One occurrence of a variable in a result. */
   public record Embedding(Boundary start, Boundary end, Conversion conversion) {
-    public static final Embedding UNCHANGED = new Embedding(Boundary.EDGE, Boundary.EDGE, Conversion.NONE);
+    public static final Embedding UNCHANGED =
+        new Embedding(Boundary.EDGE, Boundary.EDGE, Conversion.NONE);
   }
 
   private final SqlSyntax syntax;
@@ -80,7 +81,9 @@ public final class EmbeddedVariables {
             case "concat" -> analyzeConcatenation(listArguments(function));
             case "lower", "upper" ->
                 analyzeExpression(listArguments(function).getFirst())
-                    .map(inner -> new Embedding(inner.start(), inner.end(), Conversion.CASE_OR_TRIM));
+                    .map(
+                        inner ->
+                            new Embedding(inner.start(), inner.end(), Conversion.CASE_OR_TRIM));
             case "trim", "ltrim", "rtrim" -> analyzeTrim(listArguments(function));
             case "substring", "substr" -> analyzeTruncation(listArguments(function).getFirst());
             default -> analyzeSelection(function);

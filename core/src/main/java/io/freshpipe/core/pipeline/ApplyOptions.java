@@ -11,7 +11,7 @@ import java.util.Set;
  * @param rebuild whether new versions replay all of their features, instead of reusing stored ones
  * @param timeMillis the cluster time, which new fields of existing streams record
  * @param oversizedGroupIds the groups that are known to have an oversized row
- * @param force whether a retention may become shorter
+ * @param force whether a change may delete events
  * @param featureLevel that of the cluster
  */
 public record ApplyOptions(

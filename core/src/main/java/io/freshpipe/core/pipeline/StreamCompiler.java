@@ -234,6 +234,7 @@ final class StreamCompiler {
     int entityId = resolveEntityId(entity);
     KeyBinding previous = existing == null ? null : existing.findKey(entityId);
     if (previous == null) {
+      requireNoErasedEvents(value, entity, fieldIndex);
       long nextErasureId =
           existing == null || options.featureLevel() < FeatureLevels.FOURTH
               ? 0
@@ -246,6 +247,28 @@ final class StreamCompiler {
           "the field of an existing key cannot change from "
               + quoteText(fieldNames.get(previous.fieldIndex()))
               + ", since history is stored by key; add a key with another entity name");
+    }
+  }
+
+  /** An erasure deletes the records of every entity that shares the erased entity's field. */
+  private void requireNoErasedEvents(YamlValue value, String entity, int fieldIndex) {
+    if (existing == null || options.force()) {
+      return;
+    }
+    List<String> sharingEntities =
+        existing.keys().stream()
+            .filter(key -> key.fieldIndex() == fieldIndex)
+            .map(KeyBinding::entity)
+            .toList();
+    if (!sharingEntities.isEmpty()
+        && catalog.getErasures().entries().stream()
+            .anyMatch(erasure -> erasure.entity().equals(entity))) {
+      throw value.createError(
+          "entity %s has erased keys, and field %s is already the key of %s, so this deletes the stream's earlier events of %3$s with an equal key; apply with --force"
+              .formatted(
+                  entity,
+                  quoteText(fields.get(fieldIndex).name()),
+                  String.join(" and ", sharingEntities)));
     }
   }
 

@@ -89,7 +89,8 @@ final class EmbeddedKeySearch {
         && trySearchIndex(value, key, conversion, found);
   }
 
-  private boolean trySearchIndex(String value, EmbeddedKey key, Conversion conversion, List<Erasure> found) {
+  private boolean trySearchIndex(
+      String value, EmbeddedKey key, Conversion conversion, List<Erasure> found) {
     Embedding embedding = key.embedding();
     KeyIndex index = indexes.get(new IndexId(key.entity(), conversion));
     if (index == null) {

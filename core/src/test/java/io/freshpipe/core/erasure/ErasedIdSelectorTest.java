@@ -49,7 +49,8 @@ class ErasedIdSelectorTest {
             "payments",
             86_400_000,
             List.of(new StreamSchema.Field("card", FieldType.STRING)),
-            List.of(new StreamSchema.KeyBinding(1, "card", 0, EVENT_TIME - 2000, rekeyedTime, null)),
+            List.of(
+                new StreamSchema.KeyBinding(1, "card", 0, EVENT_TIME - 2000, rekeyedTime, null)),
             "event_id",
             "event_time",
             List.of());

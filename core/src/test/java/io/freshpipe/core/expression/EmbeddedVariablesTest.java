@@ -52,7 +52,11 @@ class EmbeddedVariablesTest {
   private static String formatEmbedding(Embedding embedding) {
     return (embedding.start().isAnchored() ? "" : "*")
         + embedding.start().literal()
-        + switch (embedding.conversion()) { case NONE -> "<exact>"; case TRIM -> "<trimmed>"; case CASE_OR_TRIM -> "<converted>"; }
+        + switch (embedding.conversion()) {
+          case NONE -> "<exact>";
+          case TRIM -> "<trimmed>";
+          case CASE_OR_TRIM -> "<converted>";
+        }
         + embedding.end().literal()
         + (embedding.end().isAnchored() ? "" : "*");
   }

@@ -540,7 +540,8 @@ class PendingErasureTest {
   }
 
   /** Leaders store a late event with the surrogate only after the collection of ids. */
-  private static void startBatch(ErasureFixture cluster, String entity, String key, boolean waitsForCollection) {
+  private static void startBatch(
+      ErasureFixture cluster, String entity, String key, boolean waitsForCollection) {
     cluster.eraseKey(entity, key, true);
     cluster.test.waitUntil(() -> cluster.getErasures().getResendFilter().requestedId() > 0);
     if (waitsForCollection) {

@@ -9,6 +9,7 @@ import io.freshpipe.client.Features;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.protocol.catalog.Erasures;
 import java.util.List;
 import java.util.Map;
@@ -90,6 +91,34 @@ class SharedKeyFieldTest {
     Features both = test.readKey(client, new KeyRead("both", "c")).features();
     assertThat(both.getValue("payments")).isEqualTo(0L);
     assertThat(both.getIncompleteFeatures()).containsExactly("refunds");
+  }
+
+  @Test
+  void keyWhoseErasuresDeleteAnotherEntitysEventsRequiresForce() {
+    test.applyPipeline(
+        1,
+        """
+        streams: {refunds: {retention: 35d, fields: {payer: string}, keys: {payer: payer}}}
+        views:
+          cards: {version: 1, entity: card, features: {value: {stream: payments, function: count, window: 1d}}}
+        """);
+    test.waitUntilReady("cards", 1);
+    writeEvent("before");
+    test.runCommand(1, new AdminCommand.Erase("payer", "c", true, 1, 2));
+    waitUntilErasuresComplete();
+
+    AdminResult refused = test.runCommand(1, new AdminCommand.Apply(SHARED_KEY, 0));
+    assertThat(refused.status()).isEqualTo(AdminResult.Status.BAD_REQUEST);
+    assertThat(refused.message())
+        .contains("entity payer has erased keys", "earlier events of card", "--force");
+    assertThat(readValue("cards", "c")).isEqualTo(1L);
+
+    AdminResult forced =
+        test.runCommand(1, new AdminCommand.Apply(SHARED_KEY, 0, false, false, true));
+    assertThat(forced.status()).isEqualTo(AdminResult.Status.OK);
+    // A key that exists needs no force.
+    addSharedKey();
+    assertThat(readValue("cards", "c")).isEqualTo(0L);
   }
 
   @Test

@@ -535,7 +535,7 @@ paths:
       parameters:
         - {name: max_rate, in: query, schema: {type: integer, format: int64, minimum: 1}, description: The cap on each new replay in events a second.}
         - {name: rebuild, in: query, schema: {type: boolean}, description: Replays every feature instead of reusing unchanged ones.}
-        - {name: force, in: query, schema: {type: boolean}, description: Allows a shorter retention.}
+        - {name: force, in: query, schema: {type: boolean}, description: Allows a change that deletes events.}
         - {name: dry_run, in: query, schema: {type: boolean}, description: Reports the changes without making them.}
       requestBody:
         required: true
