@@ -18,6 +18,8 @@ A stream that binds only the second entity has that erasure's own surrogate.
 
 A third tester found that pending reads then omitted the earlier events of *every* stream of both entities, and the batch brought them back.
 A read now applies another entity's erasure only if one of its view's streams shares the field (`ErasedGroups`). In a view of several streams, the features of the others lack their earlier events until the batch, and are named as incomplete, as in a group.
+A fourth tester found that this also named exact features after an ordinary erasure of a shared field, a regression. They are not named if the view's own entity has an erasure of the key from after the field was shared, since that command erased both.
+Its two erasures are about 0.2 s apart. Until the batch, another stream's event between them is omitted without that mark, as before the regression.
 
 That tester also found that after payer k's erasure, an `apply` that adds `payer: card_id` deleted card k's own events without a warning. Keeping them would keep the erased key in a field that now holds payers.
 So that `apply` needs `--force`, like a shorter retention, while the catalog has any erasure of the added entity. It has only their hashes, and the check searches no history, so it also refuses if no card has such a key.

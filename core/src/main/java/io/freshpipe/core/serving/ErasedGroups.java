@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,8 @@ final class ErasedGroups {
   private static final int KEY_INDEX = -1;
 
   private final List<Part> parts;
+  // Whether one command has erased a key under the view's entity and those that share its field.
+  private final Predicate<byte[]> isErasedJointly;
 
   /** Like {@link ErasedKeyRows#findErasureTime}, for the value of a part. */
   private interface ErasureLookup {
@@ -49,8 +52,9 @@ final class ErasedGroups {
     }
   }
 
-  private ErasedGroups(List<Part> parts) {
+  private ErasedGroups(List<Part> parts, Predicate<byte[]> isErasedJointly) {
     this.parts = parts;
+    this.isErasedJointly = isErasedJointly;
   }
 
   static ErasedGroups findParts(Catalog catalog, ViewEntry view) {
@@ -74,7 +78,24 @@ final class ErasedGroups {
         parts.add(new Part(index, lookup, collectIds(streams.stream())));
       }
     }
-    return new ErasedGroups(parts);
+    return new ErasedGroups(
+        parts, key -> hasErasureSinceSharing(catalog, streams, view.definition(), key));
+  }
+
+  /**
+   * Returns whether the view's entity has an erasure of {@code key} from after the last key was
+   * added to its field.
+   */
+  private static boolean hasErasureSinceSharing(
+      Catalog catalog, List<StreamSchema> streams, ViewDefinition view, byte[] key) {
+    long minId =
+        streams.stream()
+            .flatMap(stream -> listKeysOfField(stream, view))
+            .mapToLong(StreamSchema.KeyBinding::computeMinBatchId)
+            .max()
+            .orElse(0);
+    return catalog.getErasures().findErasures(key, 0, key.length).stream()
+        .anyMatch(erasure -> erasure.entity().equals(view.entity()) && erasure.id() >= minId);
   }
 
   /** Returns a part for each entity that {@code listEntities} returns for any of the streams. */
@@ -159,7 +180,8 @@ final class ErasedGroups {
       int start) {
     for (Part part : parts) {
       if (part.sharedStreamIds().isEmpty()
-          || part.findErasureTime(key, group, groups) == ErasedKeyRows.NOT_ERASED) {
+          || part.findErasureTime(key, group, groups) == ErasedKeyRows.NOT_ERASED
+          || (part.index() == KEY_INDEX && isErasedJointly.test(key))) {
         continue;
       }
       List<ViewDefinition.Feature> definitions =
@@ -185,12 +207,17 @@ final class ErasedGroups {
 
   /** Returns the other entities that {@code stream} binds to the field of the view's key. */
   private static List<String> listSharingEntities(StreamSchema stream, ViewDefinition view) {
-    StreamSchema.KeyBinding ownKey = stream.findKey(view.entityId());
-    return stream.keys().stream()
-        .filter(key -> ownKey != null && key.fieldIndex() == ownKey.fieldIndex())
+    return listKeysOfField(stream, view)
         .filter(key -> key.entityId() != view.entityId())
         .map(StreamSchema.KeyBinding::entity)
         .toList();
+  }
+
+  private static Stream<StreamSchema.KeyBinding> listKeysOfField(
+      StreamSchema stream, ViewDefinition view) {
+    StreamSchema.KeyBinding ownKey = stream.findKey(view.entityId());
+    return stream.keys().stream()
+        .filter(key -> ownKey != null && key.fieldIndex() == ownKey.fieldIndex());
   }
 
   private static List<String> listEntities(StreamSchema stream, String expression) {

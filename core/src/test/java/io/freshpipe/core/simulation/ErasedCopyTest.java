@@ -77,7 +77,11 @@ class ErasedCopyTest {
     // A new client has the catalog with the added key.
     SimulatedClient writer = test.connectClient();
     EncodedEvent retry =
-        writer.getCore().getEncoder().encode(STREAM, createEvent(test.timeline.getWallMillis())).selectEntity("ip");
+        writer
+            .getCore()
+            .getEncoder()
+            .encode(STREAM, createEvent(test.timeline.getWallMillis()))
+            .selectEntity("ip");
     List<WriteResult> results = new ArrayList<>();
     writer.runOnLoop(
         () -> writer.getCore().write(List.of(retry), WriteOptions.DEFAULT, results::addAll));
@@ -86,8 +90,7 @@ class ErasedCopyTest {
   }
 
   private Map<String, ?> createEvent(long eventTime) {
-    return Map.of(
-        "event_id", "p-1", "event_time", eventTime, "card", "c", "ip", IP);
+    return Map.of("event_id", "p-1", "event_time", eventTime, "card", "c", "ip", IP);
   }
 
   private void writeEvent(Map<String, ?> event) {

@@ -16,6 +16,8 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Erasures on a stream that binds one field to two entities. */
 class SharedKeyFieldTest {
@@ -25,6 +27,19 @@ class SharedKeyFieldTest {
       views:
         payers: {version: 1, entity: payer, features: {value: {stream: payments, function: count, window: 1d}}}
         devices: {version: 1, entity: device, features: {value: {stream: payments, function: last, value: card}}}
+      """;
+
+  private static final String REFUNDS_STREAM =
+      "streams: {refunds: {retention: 35d, fields: {payer: string}, keys: {payer: payer}}}";
+  private static final String VIEW_OF_BOTH_STREAMS =
+      """
+      views:
+        both:
+          version: 1
+          entity: payer
+          features:
+            payments: {stream: payments, function: count, window: 1d}
+            refunds: {stream: refunds, function: count, window: 1d}
       """;
 
   private final DirectedCluster test = new DirectedCluster(3, 1);
@@ -73,17 +88,7 @@ class SharedKeyFieldTest {
     test.runCommand(1, new AdminCommand.Erase("card", "c", false, 1, 2));
 
     addSharedKey();
-    test.applyPipeline(
-        1,
-        """
-        views:
-          both:
-            version: 1
-            entity: payer
-            features:
-              payments: {stream: payments, function: count, window: 1d}
-              refunds: {stream: refunds, function: count, window: 1d}
-        """);
+    test.applyPipeline(1, VIEW_OF_BOTH_STREAMS);
     test.waitUntilReady("both", 1);
 
     assertThat(areErasuresComplete()).isFalse();
@@ -91,6 +96,56 @@ class SharedKeyFieldTest {
     Features both = test.readKey(client, new KeyRead("both", "c")).features();
     assertThat(both.getValue("payments")).isEqualTo(0L);
     assertThat(both.getIncompleteFeatures()).containsExactly("refunds");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void erasureUnderBothEntitiesMarksNoFeature(boolean hasBatchInBetween) {
+    addSharedKey();
+    test.applyPipeline(1, REFUNDS_STREAM);
+    test.applyPipeline(1, VIEW_OF_BOTH_STREAMS);
+    test.waitUntilReady("both", 1);
+    writeEvent("before");
+
+    test.runCommand(1, new AdminCommand.Erase("payer", "c", hasBatchInBetween, 1, 2));
+    if (hasBatchInBetween) {
+      waitUntilErasuresComplete();
+    }
+    test.runCommand(1, new AdminCommand.Erase("card", "c", false, 1, 3));
+    test.timeline.runFor(SECOND);
+
+    assertThat(areErasuresComplete()).isFalse();
+    Features both = test.readKey(client, new KeyRead("both", "c")).features();
+    assertThat(both.getValue("payments")).isEqualTo(0L);
+    assertThat(both.getIncompleteFeatures()).isEmpty();
+  }
+
+  @Test
+  void separateErasuresBeforeTheSharedKeyMarkTheOtherStream() {
+    test.applyPipeline(1, REFUNDS_STREAM);
+    test.applyPipeline(
+        1,
+        """
+        streams: {logins: {retention: 35d, fields: {card: string}, keys: {card: card}}}
+        views:
+          cards:
+            version: 1
+            entity: card
+            features:
+              payments: {stream: payments, function: count, window: 1d}
+              logins: {stream: logins, function: count, window: 1d}
+        """);
+    test.waitUntilReady("cards", 1);
+    test.runCommand(1, new AdminCommand.Erase("card", "c", false, 1, 2));
+    test.timeline.runFor(10 * SECOND);
+    test.runCommand(1, new AdminCommand.Erase("payer", "c", false, 1, 3));
+
+    test.runCommand(1, new AdminCommand.Apply(SHARED_KEY, 0, false, false, true));
+    test.timeline.runFor(500 * MILLISECOND);
+
+    assertThat(areErasuresComplete()).isFalse();
+    assertThat(test.readKey(client, new KeyRead("cards", "c")).features().getIncompleteFeatures())
+        .containsExactly("logins");
   }
 
   @Test
