@@ -99,6 +99,7 @@ final class CsvColumns {
       }
       for (InputProperty property : mapping.getProperties()) {
         if (!hasColumn(property)
+            && property.index() != ExportedTimes.findColumnIndex(mapping)
             && (earlierProperties.contains(property)
                 || removePunctuation(name).endsWith(removePunctuation(property.name())))) {
           throw new IOException(

@@ -56,7 +56,7 @@ record CsvHeader(
             .formatted(
                 skippedCount + 1L,
                 (long) skippedCount + MAX_SEARCHED_LINES,
-                file.mapping().getProperties().stream().map(InputProperty::name).toList()));
+                ExportedTimes.listStreamNames(file.mapping())));
   }
 
   private static int findEndIndex(String prefix, List<String> lines) {

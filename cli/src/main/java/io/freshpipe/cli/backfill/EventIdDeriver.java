@@ -18,7 +18,7 @@ final class EventIdDeriver {
   private final List<InputProperty> properties;
 
   EventIdDeriver(InputMapping mapping, List<String> fieldNames, @Nullable IdTimeForm timeForm) {
-    List<String> knownNames = mapping.getProperties().stream().map(InputProperty::name).toList();
+    List<String> knownNames = ExportedTimes.listStreamNames(mapping);
     if (!knownNames.containsAll(fieldNames)) {
       throw new CommandException(
           "--event-id-from is " + fieldNames + ", expected names from " + knownNames);

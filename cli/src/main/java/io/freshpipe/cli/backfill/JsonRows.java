@@ -61,12 +61,21 @@ final class JsonRows {
         warningSink.accept("property '" + name + "' is not a field of the stream, and is ignored");
       }
     }
-    return (text.endsWith("}" + ExportMarkers.JSON_LINE_SUFFIX) ? exportMapper : rowMapper)
-        .completeTypedRow(match.values());
+    RowMapper mapper =
+        text.endsWith("}" + ExportMarkers.JSON_LINE_SUFFIX) ? exportMapper : rowMapper;
+    mapper.clearUnusableTime(match.values(), () -> parseCells(text).keySet());
+    return mapper.completeTypedRow(match.values());
   }
 
   /** Returns the properties of a valid line that fill no property of the stream. */
   private Map<String, @Nullable LabelCell> listOtherCells(String text) {
+    Map<String, @Nullable LabelCell> cells = parseCells(text);
+    cells.keySet().retainAll(Set.copyOf(mapping.matchNames(cells).unknownNames()));
+    return cells;
+  }
+
+  /** Returns the properties of a valid line, in its order. */
+  private static Map<String, @Nullable LabelCell> parseCells(String text) {
     Map<String, @Nullable LabelCell> cells = new LinkedHashMap<>();
     try (JsonParser parser = LABEL_READER.createParser(text)) {
       parser.nextToken();
@@ -88,7 +97,6 @@ final class JsonRows {
             });
       }
     }
-    cells.keySet().retainAll(Set.copyOf(mapping.matchNames(cells).unknownNames()));
     return cells;
   }
 }

@@ -103,13 +103,14 @@ public final class LabelReader {
   public static List<String> listOtherNames(StreamSchema stream, Collection<String> names) {
     Map<String, String> columns = new LinkedHashMap<>();
     names.forEach(name -> columns.put(name, name));
-    return createMapping(stream).matchNames(columns).unknownNames();
+    return createMappings(stream).getFileMapping().matchNames(columns).unknownNames();
   }
 
   /** Reads all rows. {@code nameSink} gets the other columns of each CSV file, even with no row. */
   public void readLabels(StreamSchema stream, Consumer<String> nameSink, LabelSink labelSink)
       throws SQLException {
-    InputMapping mapping = createMapping(stream);
+    ExportedTimes times = createMappings(stream);
+    InputMapping mapping = times.getFileMapping();
     DecimalMarkScan decimalMarks = new DecimalMarkScan(List.of(), mapping, options);
     for (Path file : files) {
       try (FileContent content = new FileContent(file);
@@ -126,7 +127,7 @@ public final class LabelReader {
         for (Row row = source.readRow(); row != null; row = source.readRow()) {
           rowCount++;
           try {
-            labelSink.addLabel(convertRow(stream, mapping, row, directoryCells));
+            labelSink.addLabel(convertRow(stream, times, row, directoryCells));
           } catch (InvalidInputException e) {
             throw new CommandException(
                 "%s, row %d (line %d): %s".formatted(file, rowCount, row.line(), e.getMessage()),
@@ -143,8 +144,8 @@ public final class LabelReader {
     }
   }
 
-  /** Returns a mapping of only the id, the time and the keys, so no other column is converted. */
-  private static InputMapping createMapping(StreamSchema stream) {
+  /** Returns mappings of only the id, the time and the keys, so no other column is converted. */
+  private static ExportedTimes createMappings(StreamSchema stream) {
     List<StreamSchema.Field> fields = new ArrayList<>();
     List<StreamSchema.KeyBinding> keys = new ArrayList<>();
     for (StreamSchema.KeyBinding key : stream.keys()) {
@@ -158,7 +159,8 @@ public final class LabelReader {
         .filter(field -> field.name().equals(stream.eventIdField()) && !fields.contains(field))
         .findFirst()
         .ifPresent(fields::add);
-    return new InputMapping(
+    return new ExportedTimes(
+        stream,
         new StreamSchema(
             stream.id(),
             stream.name(),
@@ -213,10 +215,12 @@ public final class LabelReader {
 
   private Label convertRow(
       StreamSchema stream,
-      InputMapping mapping,
+      ExportedTimes times,
       Row row,
       Map<String, @Nullable LabelCell> directoryCells) {
     @Nullable Object[] values = row.converter().get();
+    Long exportedTime = times.removeTime(values);
+    InputMapping mapping = times.getStreamMapping();
     convertValues(mapping, values);
     Map<String, @Nullable LabelCell> cells = new LinkedHashMap<>(row.otherCells().get());
     directoryCells.keySet().stream()
@@ -233,7 +237,7 @@ public final class LabelReader {
       return new Label(rowCount, "", 0, Map.of(), cells);
     }
     Object eventId = values[mapping.getEventId().index()];
-    Object time = values[mapping.getEventTime().index()];
+    Object time = exportedTime != null ? exportedTime : values[mapping.getEventTime().index()];
     if (eventId == null || time == null) {
       throw new InvalidInputException("the event's id or time is missing");
     }

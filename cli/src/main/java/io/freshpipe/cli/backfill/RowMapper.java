@@ -11,7 +11,9 @@ import java.math.BigDecimal;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,9 @@ final class RowMapper {
     // A directory such as day=2027-01-07 is no property of an event.
     valuesByDirectory.keySet().removeIf(name -> !mapping.isKnownName(name));
     partitionValues = mapping.matchNames(valuesByDirectory).values();
+    if (exportedTimeIndex >= 0) {
+      partitionValues[exportedTimeIndex] = null;
+    }
   }
 
   /**
@@ -80,7 +85,20 @@ final class RowMapper {
       }
     }
     warnings.forEach(file.warningSink());
+    clearUnusableTime(columns, columnsByName::keySet);
     return columns;
+  }
+
+  /**
+   * Clears the element of {@link ExportedTimes}' column in {@code values}, unless it has the event
+   * time. A program that has rewritten the export may have changed the time's text.
+   */
+  void clearUnusableTime(@Nullable Object[] values, Supplier<Collection<String>> columnNames) {
+    if (exportedTimeIndex >= 0
+        && values[exportedTimeIndex] != null
+        && !(file.options().isExport && ExportedTimes.isEventTime(mapping, columnNames.get()))) {
+      values[exportedTimeIndex] = null;
+    }
   }
 
   /** Throws if the import would read one of two columns that have {@code name}. */
@@ -110,6 +128,11 @@ final class RowMapper {
 
   /** Completes a row's {@code values}, by property index, in place and returns them. */
   @Nullable Object[] completeRow(@Nullable Object[] values) {
+    if (exportedTimeIndex >= 0
+        && values[exportedTimeIndex] != null
+        && mapping.getEventTime().isStoredAsTime()) {
+      values[mapping.getEventTime().index()] = values[exportedTimeIndex];
+    }
     for (InputProperty property : mapping.getProperties()) {
       Object value = values[property.index()];
       boolean isText = isTextFile || value == null;
@@ -117,10 +140,6 @@ final class RowMapper {
         value = parsePartitionValue(property, text);
       }
       values[property.index()] = value == null ? null : applyOptions(property, value, isText);
-    }
-    // A program that has rewritten the export may have changed the time's text.
-    if (exportedTimeIndex >= 0 && !file.options().isExport) {
-      values[exportedTimeIndex] = null;
     }
     if (idDeriver != null && values[mapping.getEventId().index()] == null) {
       values[mapping.getEventId().index()] = idDeriver.deriveId(values);

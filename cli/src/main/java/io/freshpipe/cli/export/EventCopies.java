@@ -24,14 +24,12 @@ record EventCopies(StreamSchema stream) {
     }
     createVariants(database);
     if (database.countRows("variants WHERE is_partial") > 0) {
+      ResendTimes resendTimes = new ResendTimes(stream, database);
+      boolean hasResends = alignsResends && resendTimes.linkDuplicates();
       deleteRetries(database);
       deleteSubsets(database);
-      if (alignsResends && createFirstTimes(database) > 0) {
-        return """
-            (SELECT events.* REPLACE (coalesce(first_time, time) AS time,
-              greatest(first_log_time + 1, log_time) AS log_time)
-            FROM events SEMI JOIN variants USING (row_id) LEFT JOIN first_times USING (row_id)) events
-            """;
+      if (hasResends) {
+        return resendTimes.selectAlignedEvents();
       }
     }
     return "events SEMI JOIN variants USING (row_id)";
@@ -111,33 +109,6 @@ record EventCopies(StreamSchema stream) {
                 joinTerms(fieldCount, " AND ", this::formatFieldMatch),
                 hasEqualKeys,
                 hasMoreFields));
-  }
-
-  /**
-   * Finds the variants with a new time that were duplicates of an earlier one under one of their
-   * keys, and returns their count. Only partial variants are ordered by their partitions' clocks.
-   */
-  private long createFirstTimes(WorkDatabase database) throws SQLException {
-    String isDuplicateUnderAKey =
-        joinTerms(
-            stream.keys().size(),
-            " OR ",
-            index ->
-                "(resend.field_%1$d = earlier.field_%1$d AND (earlier.key_mask & ~resend.key_mask & %2$d) <> 0)"
-                    .formatted(stream.keys().get(index).fieldIndex(), 1 << index));
-    database.executeSql(
-        """
-        CREATE OR REPLACE TABLE first_times AS
-        SELECT resend.row_id, arg_min(earlier.time, earlier.log_time) AS first_time,
-          min(earlier.log_time) AS first_log_time
-        FROM (FROM events JOIN variants USING (row_id, log_time) WHERE is_partial) resend
-        JOIN (FROM events JOIN variants USING (row_id, log_time)) earlier ON resend.id = earlier.id
-        WHERE abs(resend.log_time - earlier.log_time) <= %d AND (%s) AND (NOT earlier.is_partial
-          OR (earlier.log_time, earlier.row_id) < (resend.log_time, resend.row_id))
-        GROUP BY resend.row_id HAVING first_time <> any_value(resend.time)
-        """
-            .formatted(RecordTimes.RESEND_WINDOW_MILLIS, isDuplicateUnderAKey));
-    return database.countRows("first_times");
   }
 
   /** The copy may have a surrogate in place of a key under which the other row is stored. */

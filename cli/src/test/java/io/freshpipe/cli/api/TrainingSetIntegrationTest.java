@@ -420,6 +420,108 @@ class TrainingSetIntegrationTest {
   }
 
   @Test
+  void exportedResendOfAResendHasTheFirstTime() throws Exception {
+    applyStreamWithTwoKeys("chains");
+    long time = System.currentTimeMillis() / 1000 * 1000 - 4877;
+    writeAttempt("chains", time, Map.of("card", "c"));
+    writeAttempt("chains", time + 1500, Map.of("card", "c", "shop", 1));
+    writeAttempt("chains", time + 2500, Map.of("card", "other", "shop", 1));
+
+    assertThat(exportAttempts("chains", time))
+        .containsExactlyInAnyOrder("0 c null", "0 c 1", "0 other 1");
+  }
+
+  @Test
+  void importedEventsWithOneIdKeepTheirTimesInAnExport() throws Exception {
+    applyStreamWithTwoKeys("orders");
+    long time = System.currentTimeMillis() / 1000 * 1000 - 60_877;
+    String rows = "event_id,event_time,card,shop\ne,%d,c,%3$s\ne,%d,c,%3$s\n";
+    for (String shop : List.of("", "1")) {
+      fixture.runCommand(
+          "backfill", "orders", fixture.writeFile("orders.csv", rows.formatted(time, time + 5000, shop)));
+    }
+
+    assertThat(exportAttempts("orders", time)).containsExactlyInAnyOrder("0 c null", "0 c 1", "5000 c null", "5000 c 1");
+  }
+
+  @Test
+  void exportedResendDoesNotGetTheTimeOfAnotherEventOfItsKey() throws Exception {
+    applyStreamWithTwoKeys("collisions");
+    long time = System.currentTimeMillis() / 1000 * 1000 - 4877;
+    String rows = "event_id,event_time,card,shop\ne,%d,other,1\n".formatted(time);
+    fixture.runSuccessfully("backfill", "collisions", fixture.writeFile("collisions.csv", rows));
+    writeAttempt("collisions", time, Map.of("card", "c"));
+    writeAttempt("collisions", time + 1500, Map.of("card", "c", "shop", 1));
+
+    assertThat(exportAttempts("collisions", time))
+        .containsExactlyInAnyOrder("0 other 1", "0 c null", "1500 c 1");
+  }
+
+  private void applyStreamWithTwoKeys(String name) throws Exception {
+    String stream =
+        "streams: {%s: {retention: 1d, fields: {card: string, shop: long}, keys: {card: card, shop: shop}}}";
+    fixture.runSuccessfully("apply", fixture.writeFile(name + ".yaml", stream.formatted(name)));
+  }
+
+  private void writeAttempt(String stream, long time, Map<String, Object> keys) throws Exception {
+    Map<String, Object> event = new HashMap<>(keys);
+    event.putAll(Map.of("event_id", "e", "event_time", time));
+    try (FreshpipeClient client =
+        FreshpipeClient.builder().bootstrap(fixture.getCluster().getNode(1).httpUrl()).connect()) {
+      client.writeBlocking(stream, event);
+    }
+  }
+
+  /** Returns each exported row's time after {@code startTime}, its card and its shop. */
+  private List<String> exportAttempts(String stream, long startTime) throws Exception {
+    Path file = directory.resolve(stream + ".jsonl");
+    fixture.runSuccessfully("export", stream, "--output", file.toString());
+    return readRows(file).stream()
+        .map(row -> "%d %s %s".formatted(row.path("event_time").asLong() - startTime, row.path("card").asString(), row.path("shop")))
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"jsonl", "csv", "parquet"})
+  void exportOfATimeTextIsReadForOtherStreamsAndAsLabels(String format) throws Exception {
+    String pipeline =
+        """
+        streams:
+          source_FORMAT: {retention: 2d, event_time_field: created, fields: {card: string, created: string, paid: long}, keys: {card: card}}
+          strict_FORMAT: {retention: 2d, event_time_field: created, on_unknown_field: reject, fields: {card: string, paid: long}, keys: {card: card}}
+          paid_FORMAT: {retention: 2d, event_time_field: paid, fields: {card: string}, keys: {card: card}}
+        views:
+          counts_FORMAT: {version: 1, entity: card, features: {total: {stream: source_FORMAT, function: count, window: 1d}}}
+        """;
+    fixture.runSuccessfully(
+        "apply", fixture.writeFile("source.yaml", pipeline.replace("FORMAT", format)));
+    long time = System.currentTimeMillis() / 1000 * 1000 - 60_000;
+    String rows =
+        "event_id,created,card,paid\ne,%s,c,%d\n"
+            .formatted(
+                LocalDateTime.ofInstant(Instant.ofEpochMilli(time), ZoneOffset.ofHours(9)),
+                time + 5000);
+    String source = "source_" + format;
+    fixture.runSuccessfully(
+        "backfill", source, fixture.writeFile("source.csv", rows), "--time-zone", "Asia/Tokyo");
+    String file = directory.resolve("exported." + format).toString();
+    fixture.runSuccessfully("export", source, "--output", file);
+    Path output = directory.resolve("output-" + format + ".jsonl");
+
+    fixture.runSuccessfully("backfill", "strict_" + format, file);
+    fixture.runSuccessfully("export", "strict_" + format, "--output", output.toString());
+    assertThat(readRows(output)).map(row -> row.path("created").asLong()).containsExactly(time);
+
+    fixture.runSuccessfully("backfill", "paid_" + format, file);
+    fixture.runSuccessfully("export", "paid_" + format, "--output", output.toString());
+    assertThat(readRows(output)).map(row -> row.path("paid").asLong()).containsExactly(time + 5000);
+
+    fixture.runSuccessfully(
+        "training-set", source, "--view", "counts_" + format, "--events", file, "--output", output.toString());
+    assertThat(readRows(output)).map(row -> row.path("event_time").asLong()).containsExactly(time);
+  }
+
+  @Test
   void exportOfATimeTextWithNoZoneIsImportedWithNoOption() throws Exception {
     String stream =
         "streams: {texts: {retention: 2d, event_time_field: created, fields: {card: string, created: string}, keys: {card: card}}}";
