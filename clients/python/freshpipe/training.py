@@ -6,6 +6,7 @@ import tempfile
 import warnings
 from collections.abc import Sequence
 from datetime import datetime
+from decimal import Decimal
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal
 
@@ -63,7 +64,9 @@ def read_training_set(
         if not process.stdout:
             raise RuntimeError(process.stderr.strip())
         summary = json.loads(process.stdout)
-        frame = pandas.DataFrame(_read_rows(output), columns=list(summary["columns"]), dtype=object)
+        decimal_names = [name for name, type_ in summary["columns"].items() if "DECIMAL(" in type_]
+        rows = _read_rows(output, decimal_names)
+        frame = pandas.DataFrame(rows, columns=list(summary["columns"]), dtype=object)
         frame = frame.astype(
             {name: _DTYPES_BY_SQL_TYPE.get(type_, object) for name, type_ in summary["columns"].items()}
         )
@@ -78,7 +81,18 @@ def read_training_set(
         return frame
 
 
-def _read_rows(path: Path) -> list[dict[str, object]]:
-    """pandas.read_json would round doubles, and integers beside nulls."""
+def _read_rows(path: Path, decimal_names: Sequence[str] = ()) -> list[dict[str, object]]:
+    """pandas.read_json would round doubles, and integers beside nulls.
+
+    A column in `decimal_names` has Decimals if a float would round one of its values.
+    """
     with path.open("rb") as lines:
-        return [json.loads(line) for line in lines]
+        rows = [json.loads(line) for line in lines]
+        lines.seek(0)
+        exact_rows = [json.loads(line, parse_float=Decimal) for line in lines] if decimal_names else []
+    for name in decimal_names:
+        exact_values = [row.get(name) for row in exact_rows]
+        if json.loads(json.dumps([row.get(name) for row in rows]), parse_float=Decimal) != exact_values:
+            for row, value in zip(rows, exact_values):
+                row[name] = value
+    return rows

@@ -1,7 +1,6 @@
 package io.freshpipe.cli.backfill;
 
 import io.freshpipe.client.InputMapping;
-import io.freshpipe.client.InputProperty;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import java.io.IOException;
 import java.util.Arrays;

@@ -8,8 +8,8 @@ import java.util.stream.IntStream;
 
 /**
  * Gives the attempts of one event the time of the first, since an import takes an id with two times
- * for two events. The attempts are a connected component of the variants of {@link EventCopies},
- * in which each duplicate is linked to the variant that its key stores instead.
+ * for two events. The attempts are a connected component of the variants of {@link EventCopies}, in
+ * which each duplicate is linked to the variant that its key stores instead.
  */
 record ResendTimes(StreamSchema stream, WorkDatabase database) {
   /** Links the variants, before any is deleted. Returns whether one is a resend with a new time. */
@@ -36,7 +36,9 @@ record ResendTimes(StreamSchema stream, WorkDatabase database) {
     return database.countRows("links WHERE has_new_time") > 0;
   }
 
-  /** Returns a FROM clause of the remaining variants. Each duplicate sorts after its stored copy. */
+  /**
+   * Returns a FROM clause of the remaining variants. Each duplicate sorts after its stored copy.
+   */
   String selectAlignedEvents() throws SQLException {
     createComponents();
     database.executeSql(

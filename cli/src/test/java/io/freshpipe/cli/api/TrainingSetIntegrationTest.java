@@ -438,10 +438,13 @@ class TrainingSetIntegrationTest {
     String rows = "event_id,event_time,card,shop\ne,%d,c,%3$s\ne,%d,c,%3$s\n";
     for (String shop : List.of("", "1")) {
       fixture.runCommand(
-          "backfill", "orders", fixture.writeFile("orders.csv", rows.formatted(time, time + 5000, shop)));
+          "backfill",
+          "orders",
+          fixture.writeFile("orders.csv", rows.formatted(time, time + 5000, shop)));
     }
 
-    assertThat(exportAttempts("orders", time)).containsExactlyInAnyOrder("0 c null", "0 c 1", "5000 c null", "5000 c 1");
+    assertThat(exportAttempts("orders", time))
+        .containsExactlyInAnyOrder("0 c null", "0 c 1", "5000 c null", "5000 c 1");
   }
 
   @Test
@@ -477,7 +480,13 @@ class TrainingSetIntegrationTest {
     Path file = directory.resolve(stream + ".jsonl");
     fixture.runSuccessfully("export", stream, "--output", file.toString());
     return readRows(file).stream()
-        .map(row -> "%d %s %s".formatted(row.path("event_time").asLong() - startTime, row.path("card").asString(), row.path("shop")))
+        .map(
+            row ->
+                "%d %s %s"
+                    .formatted(
+                        row.path("event_time").asLong() - startTime,
+                        row.path("card").asString(),
+                        row.path("shop")))
         .toList();
   }
 
@@ -517,7 +526,14 @@ class TrainingSetIntegrationTest {
     assertThat(readRows(output)).map(row -> row.path("paid").asLong()).containsExactly(time + 5000);
 
     fixture.runSuccessfully(
-        "training-set", source, "--view", "counts_" + format, "--events", file, "--output", output.toString());
+        "training-set",
+        source,
+        "--view",
+        "counts_" + format,
+        "--events",
+        file,
+        "--output",
+        output.toString());
     assertThat(readRows(output)).map(row -> row.path("event_time").asLong()).containsExactly(time);
   }
 
