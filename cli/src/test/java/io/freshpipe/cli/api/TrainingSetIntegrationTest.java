@@ -435,12 +435,11 @@ class TrainingSetIntegrationTest {
   void importedEventsWithOneIdKeepTheirTimesInAnExport() throws Exception {
     applyStreamWithTwoKeys("orders");
     long time = System.currentTimeMillis() / 1000 * 1000 - 60_877;
-    String rows = "event_id,event_time,card,shop\ne,%d,c,%3$s\ne,%d,c,%3$s\n";
     for (String shop : List.of("", "1")) {
-      fixture.runCommand(
-          "backfill",
-          "orders",
-          fixture.writeFile("orders.csv", rows.formatted(time, time + 5000, shop)));
+      String rows =
+          "event_id,event_time,card,shop\ne,%d,c,%s\ne,%d,c,%s\n"
+              .formatted(time, shop, time + 5000, shop);
+      fixture.runCommand("backfill", "orders", fixture.writeFile("orders.csv", rows));
     }
 
     assertThat(exportAttempts("orders", time))
@@ -462,8 +461,9 @@ class TrainingSetIntegrationTest {
 
   private void applyStreamWithTwoKeys(String name) throws Exception {
     String stream =
-        "streams: {%s: {retention: 1d, fields: {card: string, shop: long}, keys: {card: card, shop: shop}}}";
-    fixture.runSuccessfully("apply", fixture.writeFile(name + ".yaml", stream.formatted(name)));
+        "streams: {%s: {retention: 1d, fields: {card: string, shop: long}, keys: {card: card, shop: shop}}}"
+            .formatted(name);
+    fixture.runSuccessfully("apply", fixture.writeFile(name + ".yaml", stream));
   }
 
   private void writeAttempt(String stream, long time, Map<String, Object> keys) throws Exception {
