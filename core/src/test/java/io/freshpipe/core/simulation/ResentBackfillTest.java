@@ -78,6 +78,36 @@ class ResentBackfillTest {
     }
   }
 
+  /** The copy is no older than the write, so only its batch id shows that it is another's. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyOfAConcurrentWriteIsAlreadyPresentAtTheNextLeader(boolean isBackfill) {
+    try (DirectedCluster test = new DirectedCluster(3, 1)) {
+      test.applyPipeline(
+          1, "streams: {accounts: {retention: 1d, fields: {card: string}, keys: {card: card}}}");
+      SimulatedClient client = test.connectClient();
+      SimulatedClient otherClient = test.connectClient();
+      long eventTime = test.timeline.getWallMillis() - 60_000;
+      importRow(test, client, Map.of("event_id", "a", "event_time", eventTime, "card", "c"));
+      Map<String, ?> event = Map.of("event_id", "b", "event_time", eventTime + 30_000, "card", "c");
+
+      test.cutLinks(List.of(client.getId()), test.listNodesExcept(List.of()));
+      List<WriteResult> results = startWrite(client, event, isBackfill);
+      test.timeline.runFor(100 * MILLISECOND);
+      List<WriteResult> otherResults = startWrite(otherClient, event, isBackfill);
+      test.waitUntil(() -> !otherResults.isEmpty());
+      assertThat(otherResults.getFirst().addedKeyCount()).isOne();
+      int leaderId =
+          NodeInspector.findGroup(test.cluster.findProcess(1).getNode(), 0).getLeaderId();
+      test.cluster.getMachines().get(leaderId - 1).killProcess();
+      test.restoreLinks();
+      test.waitUntil(() -> !results.isEmpty());
+
+      assertThat(results.getFirst().status()).isEqualTo(WriteStatus.DUPLICATE);
+      assertThat(results.getFirst().addedKeyCount()).isZero();
+    }
+  }
+
   @Test
   void sealedCopyFromTheSameSecondIsAlreadyPresentAfterARestart() throws CountedAsAddedException {
     checkSealedCopy(/* isConcurrent= */ false);

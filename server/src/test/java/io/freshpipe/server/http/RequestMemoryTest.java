@@ -80,6 +80,18 @@ class RequestMemoryTest {
   }
 
   @Test
+  void requestAboveTheIdleLimitFailsAtOnceWhileIdsLeaveHalfOfTheShare() {
+    budget.getAccount(HeapShare.RECENT_IDS).setUsedBytes(halfShareBytes * 3 / 4);
+    long idleLimitBytes = budget.getAccount(HeapShare.DECODED_REQUESTS).computeIdleLimitBytes();
+    assertThat(idleLimitBytes).isStrictlyBetween(halfShareBytes, 2 * halfShareBytes);
+
+    assertThatThrownBy(() -> new TestRequest(1000, idleLimitBytes + 1).result.getNow(""))
+        .hasCauseInstanceOf(RequestMemory.LimitException.class)
+        .hasMessageContaining(idleLimitBytes + " bytes");
+    assertThat(new TestRequest(1000, idleLimitBytes).isDecoded).isTrue();
+  }
+
+  @Test
   void liveIdsRefuseOnlyARequestThatNeedsTheirMemory() {
     HeapBudget.Account ids = budget.getAccount(HeapShare.RECENT_IDS);
     ids.setUsedBytes(ids.getMaxBytes());
