@@ -15,12 +15,15 @@ there would make a new feature disagree with that formula. Existing features kee
 lack values.
 
 **A regression.** To let a [longer retention](bug-longer-retention-refuses-events.md) admit earlier events, the features of a young stream got no minimum event time. That brought this bug back
-for a stream's first thirtieth of its retention, and a test pinned it. The first tester's script showed it again.
+for the first thirtieth of a stream's retention, and a test pinned it. The first tester's script showed it again. A windowless feature of an existing stream now has that time at any age, as in 0.3.0.
 
-From feature level 4, such a windowless feature skips a range instead: the records that were stored and expired at its `apply`. Earlier events that arrive later count.
-A range from fast clocks is repaired in the same way. Before level 4, the feature has a minimum time, as in 0.3.0.
+**Failed attempt.** 6e005a6e kept both: such a feature skipped only the records that were stored and expired at its `apply`. A review and an independent tester (models) found four defects in it.
 
-A review (a model) found that comparing only the ends let `promote` drop values without `--force`: after a longer retention, the active feature counts events before the end of its own range.
-`promote` now compares the minimum times, and each range that the active feature lacks.
+- A longer retention brought those records back for other features and for duplicate detection. So the `last` stayed null beside a count of 1, and no backfill could repair it.
+- A rekey's copies have later log append times, so an added key kept the expired row.
+- `promote` compared the ranges' ends, which passed one loss of history and reported another that did not exist.
 
-**Tests.** `VersionRulesTest`, two of whose cases had pinned the horizon and now pin the retention, `FeatureChecker`, `YoungStreamPromotionTest` and `PrematureFeatureTest`.
+**Open.** A longer retention refuses the events that such a feature would ignore, on a young stream as on any other.
+
+**Tests.** `VersionRulesTest`, two of whose cases had pinned the horizon and now pin the retention, `FeatureChecker` and `YoungStreamPromotionTest`.
+`RetentionChangeTest#longerRetentionAcceptsEarlierEventsBesideALaterWindowlessFeature` is an expected failure.

@@ -106,18 +106,12 @@ public final class MinEventTimeRepair {
 
   private static boolean isPremature(Feature feature, Catalog catalog, long timeMillis) {
     StreamSchema stream = Objects.requireNonNull(catalog.findStream(feature.streamId()));
-    long toleranceMillis =
-        stream.computeHorizonMarginMillis() + RetentionHorizons.CLOCK_ERROR_MILLIS;
-    long maxStartTime =
-        Math.max(
-            Math.max(0, stream.getExpiredRecords().computeEndTime()),
-            stream.computeExpiryTime(timeMillis));
-    return feature.minEventTime() > maxStartTime + toleranceMillis
-        || feature.getExpiredRecords().ranges().stream()
-            .anyMatch(
-                range ->
-                    range.logAppendEndTime() > timeMillis + toleranceMillis
-                        && !stream.getExpiredRecords().ranges().contains(range));
+    return feature.minEventTime()
+        > Math.max(
+                Math.max(0, stream.getExpiredRecords().computeEndTime()),
+                stream.computeExpiryTime(timeMillis))
+            + stream.computeHorizonMarginMillis()
+            + RetentionHorizons.CLOCK_ERROR_MILLIS;
   }
 
   /** Gives a premature feature the time of an {@code apply} at {@code timeMillis}. */
@@ -127,10 +121,9 @@ public final class MinEventTimeRepair {
     }
     StreamSchema stream = Objects.requireNonNull(catalog.findStream(feature.streamId()));
     long expiryTime = stream.computeExpiryTime(timeMillis);
-    return feature.withHistoryLimits(
+    return feature.withMinEventTime(
         Math.max(
             stream.computeMaxHorizon(),
-            feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW ? expiryTime : 0),
-        stream.getExpiredRecords());
+            feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW ? expiryTime : 0));
   }
 }

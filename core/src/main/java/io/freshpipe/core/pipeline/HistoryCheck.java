@@ -82,13 +82,13 @@ final class HistoryCheck {
     boolean replacesUnbounded =
         isUnbounded(feature) ? !unbounded.isEmpty() : unbounded.equals(previous);
     if (replacesUnbounded
-        && unbounded.stream().allMatch(other -> mayIgnoreRecordsOf(feature, other))
+        && unbounded.stream().allMatch(other -> feature.minEventTime() > other.minEventTime())
         && !(hasFullHistory
             && PromotionCheck.isStreamAgeBelowThreshold(catalog, feature.streamId()))
-        && canExcludeEvents(getStream(feature), feature.computeStartTime())) {
+        && canExcludeEvents(getStream(feature), feature.minEventTime())) {
       changes.add(
           "its %s lacks the values from before %s"
-              .formatted(name, Instant.ofEpochMilli(feature.computeStartTime())));
+              .formatted(name, Instant.ofEpochMilli(feature.minEventTime())));
     }
     long windowStartTime =
         isUnbounded(feature) ? 0 : timeMillis - feature.windowMillis() - feature.resolutionMillis();
@@ -107,16 +107,6 @@ final class HistoryCheck {
                 changes.add(
                     "its %s reads field %s, which events from before %s lack"
                         .formatted(name, field.name(), Instant.ofEpochMilli(field.addedTime()))));
-  }
-
-  /** A range has no record that arrives later, so {@code other} can count some before its end. */
-  private static boolean mayIgnoreRecordsOf(Feature feature, Feature other) {
-    return feature.minEventTime() > other.minEventTime()
-        || feature.getExpiredRecords().ranges().stream()
-            .anyMatch(
-                range ->
-                    range.endTime() > other.minEventTime()
-                        && !other.getExpiredRecords().ranges().contains(range));
   }
 
   /**

@@ -73,6 +73,6 @@ public final class LimitedWindows {
         ? Long.MAX_VALUE
         : Math.max(
             timeMillis - feature.windowMillis() - feature.resolutionMillis(),
-            feature.computeStartTime());
+            Math.max(feature.minEventTime(), feature.getExpiredRecords().computeEndTime()));
   }
 }

@@ -3,7 +3,6 @@ package io.freshpipe.core.pipeline;
 import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.catalog.ExpiredRecords;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
@@ -45,19 +44,14 @@ final class MinEventTimes {
     boolean couldKeepExpiredEvents =
         feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW
             && original.findStream(stream.id()) != null;
-    boolean isYoung = stream.retainsAllEventsAt(timeMillis);
-    if (isYoung && !couldKeepExpiredEvents) {
+    if (stream.retainsAllEventsAt(timeMillis) && !couldKeepExpiredEvents) {
       // All replicas have every event, and a longer retention can still admit earlier ones.
       return feature.withMinEventTime(0);
     }
     long expiryTime = couldKeepExpiredEvents ? stream.computeExpiryTime(timeMillis) : 0;
-    // A minimum event time would limit such a retention, and a range of stored records does not.
     Feature limited =
-        isYoung && options.featureLevel() >= FeatureLevels.FOURTH
-            ? feature.withHistoryLimits(
-                0, ExpiredRecords.NONE.withRange(new ExpiredRecords.Range(expiryTime, timeMillis)))
-            : feature.withHistoryLimits(
-                Math.max(stream.retentionHorizon(), expiryTime), stream.getExpiredRecords());
+        feature.withHistoryLimits(
+            Math.max(stream.retentionHorizon(), expiryTime), stream.getExpiredRecords());
     // Retention has kept what an existing feature needs, so an equivalent one inherits its limits.
     return catalog.views().stream()
         .map(ViewEntry::definition)

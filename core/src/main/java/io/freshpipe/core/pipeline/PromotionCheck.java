@@ -81,7 +81,7 @@ public final class PromotionCheck {
       Map<Integer, Long> times = new LinkedHashMap<>();
       for (Feature feature : view.definition().features()) {
         if (coveredStreams.contains(Map.entry(view.definition().name(), feature.streamId()))) {
-          times.merge(feature.streamId(), feature.computeStartTime(), Math::max);
+          times.merge(feature.streamId(), feature.minEventTime(), Math::max);
         }
       }
       if (!times.isEmpty()) {

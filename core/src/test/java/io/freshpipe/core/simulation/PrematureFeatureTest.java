@@ -26,8 +26,8 @@ class PrematureFeatureTest {
       """;
 
   @ParameterizedTest
-  @CsvSource({"0, 130", "2, 130", "0, 1"})
-  void includesTheEventsThatItsFirstRowsIgnored(int indexNodeCount, int streamAgeSeconds) {
+  @CsvSource({"0", "2"})
+  void includesTheEventsThatItsFirstRowsIgnored(int indexNodeCount) {
     var shape =
         new SimulatedCluster.Shape(
             3, indexNodeCount, 1, MILLISECOND, 1L << 30, 1L << 30, 3_600_000, LogTuning.DEFAULT);
@@ -35,8 +35,8 @@ class PrematureFeatureTest {
       nodes.cluster.getMachines().forEach(machine -> machine.setWallErrorMillis(86_400_000));
       nodes.timeline.runFor(5 * SECOND);
       nodes.applyPipeline(1, PIPELINE.lines().findFirst().orElseThrow());
-      // The features of a young stream get a range instead of an earliest event time.
-      nodes.timeline.runFor(streamAgeSeconds * SECOND);
+      // The features of a younger stream get no earliest event time.
+      nodes.timeline.runFor(130 * SECOND);
       for (int version = 1; version <= 2; version++) {
         nodes.applyPipeline(1, PIPELINE.formatted(version));
         nodes.waitUntilReady("account", version);

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetentionChangeTest {
   private static final String PIPELINE =
@@ -194,20 +195,41 @@ class RetentionChangeTest {
   @Test
   void longerRetentionOfAYoungStreamAcceptsEarlierEvents() {
     long eventTime = test.timeline.getWallMillis() - TimeUnit.DAYS.toMillis(30);
-    applyVersion("7d", 1, COUNT.formatted("1h"));
+    applyVersion("7d", 1, "total: {stream: payments, function: last, value: event_time}");
     test.timeline.runFor(5 * SECOND);
-    String lastTime = "total: {stream: payments, function: last, value: event_time}";
-    applyVersion("7d", 2, lastTime);
+    applyVersion("7d", 2, COUNT.formatted("1h"));
 
     applyVersion("90d", 3, COUNT.formatted("90d"));
 
     assertThat(tryWriteEvent(eventTime)).isTrue();
     test.timeline.runFor(10 * SECOND);
     assertThat(tryWriteEvent(eventTime)).isTrue();
-    assertThat(readTotal(2)).isEqualTo(eventTime);
+    assertThat(readTotal(1)).isEqualTo(eventTime);
     assertThat(readTotal(3)).isEqualTo(1L);
     applyVersion("90d", 4, COUNT.formatted("80d"));
     assertThat(readTotal(4)).isEqualTo(1L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A windowless feature's minimum event time limits a longer retention",
+      withExceptions = RefusedEventError.class)
+  void longerRetentionAcceptsEarlierEventsBesideALaterWindowlessFeature() {
+    long eventTime = test.timeline.getWallMillis() - TimeUnit.DAYS.toMillis(30);
+    applyVersion("7d", 1, COUNT.formatted("1h"));
+    test.timeline.runFor(5 * SECOND);
+    applyVersion("7d", 2, "total: {stream: payments, function: last, value: event_time}");
+
+    applyVersion("90d", 3, COUNT.formatted("90d"));
+
+    if (!tryWriteEvent(eventTime)) {
+      throw new RefusedEventError();
+    }
+    assertThat(readTotal(2)).isEqualTo(eventTime);
+  }
+
+  private static final class RefusedEventError extends AssertionError {
+    private static final long serialVersionUID = 1;
   }
 
   @Test

@@ -3,11 +3,14 @@ package io.freshpipe.core.simulation;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult.Status;
 import io.freshpipe.core.partition.LogTuning;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -97,6 +100,38 @@ class YoungStreamPromotionTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"3600, c", "5,"})
+  void featureOfAnAddedKeyIgnoresAnExpiredBackfillRow(long remainingSeconds, String expected) {
+    DirectedCluster test = new DirectedCluster(3, 1);
+    try (RekeyFixture fixture = new RekeyFixture(test, 10)) {
+      long eventTime =
+          test.timeline.getWallMillis() - 35 * RETENTION_MILLIS + remainingSeconds * 1000;
+      Map<String, ?> row = Map.of("event_id", "a", "event_time", eventTime, "card", "c", "ip", "i");
+      SimulatedClient client = test.connectClient();
+      List<EncodedEvent> rows = List.of(client.getCore().getEncoder().encode("payments", row));
+      List<WriteResult> results = new ArrayList<>();
+      client.runOnLoop(
+          () -> client.getCore().writeBackfill(rows, WriteOptions.DEFAULT, results::addAll));
+      fixture.timeline.runFor(10 * SECOND);
+      assertThat(results).singleElement().matches(WriteResult::isAcknowledged);
+      test.applyPipeline(
+          1,
+          """
+          streams: {payments: {keys: {ip: ip}}}
+          views:
+            ips: {version: 1, entity: ip, features: {text: {stream: payments, function: last, value: card}}}
+          """);
+      test.waitUntilReady("ips", 1);
+
+      assertThat(
+              test.readKey(test.connectClient(), new KeyRead("ips", "i"))
+                  .features()
+                  .getValue("text"))
+          .isEqualTo(expected);
+    }
+  }
+
   @Test
   void promotionAfterALongerRetentionOfAYoungStreamNeedsNoForce() {
     try (DirectedCluster test = new DirectedCluster(3, 2)) {
@@ -110,14 +145,12 @@ class YoungStreamPromotionTest {
     }
   }
 
-  /** The active feature's range ends later, but has no record that arrived after its apply. */
   @ParameterizedTest
   @CsvSource({"3600, OK", "5, CONFLICT"})
   void promotionRequiresForceIfAnEventOfALongerRetentionHasExpired(
       long remainingSeconds, Status expected) {
     try (DirectedCluster test = new DirectedCluster(3, 2)) {
       String streams = PIPELINE.substring(0, PIPELINE.indexOf("views:"));
-      test.applyPipeline(1, streams);
       test.applyPipeline(1, PIPELINE.formatted(1, "note"));
       test.waitUntilReady("cards", 1);
       test.applyPipeline(1, streams.replace("1d", "9d"));

@@ -15,8 +15,7 @@ public record ExpiredRecords(List<Range> ranges) {
 
   /**
    * The records before the event time {@code endTime} that were appended before {@code
-   * logAppendEndTime}. In a stream, both are whole seconds, so all copies of an event are on one
-   * side.
+   * logAppendEndTime}. Both are whole seconds, so all copies of an event are on one side.
    */
   public record Range(long endTime, long logAppendEndTime) {}
 

@@ -185,11 +185,6 @@ public record ViewDefinition(
       return Objects.requireNonNullElse(expiredRecords, ExpiredRecords.NONE);
     }
 
-    /** Returns the event time from which the feature ignores no record. */
-    public long computeStartTime() {
-      return Math.max(minEventTime, getExpiredRecords().computeEndTime());
-    }
-
     public Feature withMinEventTime(long newMinEventTime) {
       return withHistoryLimits(newMinEventTime, getExpiredRecords());
     }
