@@ -668,6 +668,25 @@ class RekeyTest {
   }
 
   @Test
+  void retryOfAnErasedEventIsADuplicateAsSoonAsTheRekeyEnds() {
+    writeEvent(createEvent(1, 0));
+    Map<String, ?> futureRetry = createEvent(1, 280_000);
+    writeEvent(futureRetry);
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));
+    test.runCommand(1, new AdminCommand.Pause("ips", 1));
+    eraseKey("ip", IP, false);
+    test.timeline.runFor(200 * SECOND);
+    test.runCommand(1, new AdminCommand.Resume("ips", 1));
+    test.waitUntil(() -> fixture.findKey().progress() == null);
+
+    WriteResult result = writeEvent(futureRetry);
+
+    assertThat(result.status()).isEqualTo(WriteStatus.DUPLICATE);
+    assertThat(result.addedKeyCount()).isZero();
+    assertThat(readAmounts()).isEqualTo(List.of());
+  }
+
+  @Test
   void resendsOfAKeyThatIsErasedBeforeItsScanDoNotCount() {
     test.timeline.runFor(SECOND);
     test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));
