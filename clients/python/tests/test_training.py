@@ -21,7 +21,8 @@ def _write_output(arguments: list[str], **_options: object) -> "CompletedProcess
 @unittest.skipUnless(importlib.util.find_spec("pandas"), "needs pandas, which .ci/run installs")
 class DecimalLabelTest(unittest.TestCase):
     def test_column_that_a_float_would_round_has_decimals(self) -> None:
-        with mock.patch("subprocess.run", _write_output):
+        # The import of pandas also calls subprocess.run, so the patch applies to one module only.
+        with mock.patch("freshpipe.training.subprocess", mock.Mock(run=_write_output)):
             frame = read_training_set("payments", "activity")
 
         self.assertEqual(list(frame["loss"]), [Decimal("12345678901234567.89"), Decimal("0.10")])
