@@ -27,3 +27,5 @@ Keeping a hash of every erased event would tell them apart, but would retain the
 From feature level 4, such a row stays a row, in an entry with a lag (`RekeyLimitsTest#retryOfTheLiveCopyOfAnErasedRowDoesNotCount`).
 
 **Tests.** `ErasedIdReuseTest`, with an expected failure for the last row. After the fixes, the last row explained all 96 of 4,500 histories in which either key was wrong.
+
+Checked by a review (a model): the argument holds only if the batch keeps nothing of such an event. A masked alias for each erased event would tell the histories apart, so the bug is open by choice, not unavoidable.

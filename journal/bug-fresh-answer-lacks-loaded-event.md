@@ -20,3 +20,5 @@ These runs used the script's broker and producer settings on one CPU, with no fr
 
 An independent tester (a model) got the same result separately. The original run kept no offsets, so its cause is inferred from the equal symptom.
 A test that produces to a new topic with librdkafka must first wait for its end offsets. The Kafka port [guards against the same inference](kafka-sequences.md).
+
+Checked by a review (a model): it holds as the likely cause. On a busy CPU, the same script lost records in 3 of 12 topics, with `IMPLICITACK` in the log, and in 0 of 200 after waiting for the leaders.

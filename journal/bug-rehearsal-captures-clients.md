@@ -36,3 +36,5 @@ The copy has the same disks and messages in both, and the producer the same answ
 Only the operator can separate them, with a role, another address, or other tokens for the copy. `ClusterCopyTest.newClientThatReachesOnlyACopyWritesNothing` is expected to fail.
 
 **Tests.** `ClusterCopyTest`, `FirstMetadataRuleTest`, `PeerAdmissionTest`, `RestoreRoleTest#rehearsalAtAnAddressOfTheOriginalIsRefused`; `scripts/mutate table-of-copy metadata-of-copy rehearsal-needs-other-addresses`.
+
+Checked by a review (a model): the shortened proof holds while a restore needs no role. A copy with only some of the original's addresses could be refused as ambiguous, but not one with all of them, which is the ordinary restore.

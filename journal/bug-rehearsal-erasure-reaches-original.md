@@ -29,3 +29,5 @@ The import makes the same check, for an erasure that follows the command; `statu
 After a replacement without `--role` has erased a key, a restore of the original's backups needs one `backup set-role`, and so does a late node of that replacement. The tester's script for [a late node](bug-late-restore-demotes-replacement.md) is execution 2, and so needs that command too.
 
 **Tests.** `RestoreRoleTest`; `scripts/mutate ambiguous-role-is-refused import-needs-a-declared-role`; `ErasureIntegrationTest#restoreBeforeTheBatchSuppressesTheResendOfALostEvent` for the default on processes; `StoreLineageTest` for restores without a role.
+
+Checked by a review (a model): the script with that command is as strict, since it first requires the refusal, which a cluster that had become a rehearsal would not cause.

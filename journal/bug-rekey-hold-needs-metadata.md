@@ -48,3 +48,5 @@ A later write of the same key still waits. A client appends a key's events in th
 Checked by a review (a model): the argument holds for this protocol, after a leader's last report. It does not show that the outage is unavoidable, since staging or a veto would remove or shorten it.
 
 A review (a model) found that the argument against a shorter limit holds for this protocol only.
+
+A review (a model) found that the argument for the same key holds: the Java client promises that order for one producer, and other producers do not wait.
