@@ -34,7 +34,7 @@ public final class LaterTopics {
           changesByName.merge(
               later.name(),
               RestoredTopicHold.describeStream(
-                  later, timeMillis, hasTopicChange, hasRevertedIgnore(stream, later)),
+                  later, timeMillis, hasTopicChange, hasIgnoredFields(stream, later)),
               LaterChanges::merge);
         }
       }
@@ -119,13 +119,15 @@ public final class LaterTopics {
   }
 
   /**
-   * A {@code stream} that ignores unknown fields needs no hold, since it stays so until an apply.
+   * Returns whether a topic was read with {@code on_unknown_field: ignore} between {@code stream}
+   * and {@code later}. The apply that ends another hold may also repeat a later {@code reject}.
    */
-  private static boolean hasRevertedIgnore(@Nullable StreamSchema stream, StreamSchema later) {
+  private static boolean hasIgnoredFields(@Nullable StreamSchema stream, StreamSchema later) {
     long ignoreEndTime = later.getTopic().ignoreEndTime();
     return stream == null
         ? ignoreEndTime > 0
-        : stream.rejectsUnknownFields() && ignoreEndTime > stream.getTopic().ignoreEndTime();
+        : (stream.getTopic().hasReader() && !stream.rejectsUnknownFields())
+            || ignoreEndTime > stream.getTopic().ignoreEndTime();
   }
 
   /**

@@ -51,7 +51,7 @@ public final class RestoredTopicHold {
               .formatted(missingNames);
     } else if (changes.ignoresUnknownFields() && stream.rejectsUnknownFields()) {
       reason =
-          "the stream got 'on_unknown_field: ignore' after the restored backup, and records with such a field would be invalid; apply the pipeline with that setting and keep it until the topic's source is on time";
+          "the stream had 'on_unknown_field: ignore' after the restored backup, and records with such a field would be invalid; apply the pipeline with that setting and keep it until the topic's source is on time";
     } else if (stream.retentionMillis() < changes.retentionMillis()) {
       reason =
           "the stream got a longer retention after the restored backup, and earlier events would be skipped; apply the pipeline with that retention";

@@ -29,6 +29,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Restores of a backup after which the source changed a topic, or a stream that reads one. */
 class RestoredTopicTest {
@@ -225,6 +227,42 @@ class RestoredTopicTest {
     assertThat(findWaitReason(copy, "payments")).contains("on_unknown_field: ignore");
     applyStream(copy, "payments", "on_unknown_field: ignore");
     assertThat(getCatalog(copy).getLaterChanges()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, false, true", "none, false, false", "none, true, true"})
+  void heldTopicIsNotReadUnderALaterReject(
+      String topic, boolean addsTopicBeforeReject, boolean isHeld) throws IOException {
+    String laterSettings = "fields: {fee: long}, on_unknown_field: reject, " + formatTopic("a");
+    applyStream(original, "payments", "on_unknown_field: ignore, " + formatTopic(topic));
+    String id = createBackup(original);
+    if (addsTopicBeforeReject) {
+      applyStream(original, "payments", formatTopic("a"));
+    }
+    applyStream(original, "payments", laterSettings);
+    StoreFixture copy = restoreCluster(id);
+
+    applyStream(copy, "payments", laterSettings);
+    assertThat(findWaitReason(copy, "payments") != null).isEqualTo(isHeld);
+
+    applyStream(copy, "payments", "on_unknown_field: ignore");
+    assertThat(findWaitReason(copy, "payments")).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No hold remains until the reader reaches the offsets of the original 'reject'",
+      withExceptions = AssertionFailedError.class)
+  void backlogWithoutAHoldIsNotReadUnderALaterReject() throws IOException {
+    applyStream(original, "payments", "on_unknown_field: ignore, " + formatTopic("a"));
+    String id = createBackup(original);
+    applyStream(original, "payments", "on_unknown_field: reject");
+    StoreFixture copy = restoreCluster(id);
+
+    // The simulator has no reader, so the whole backlog is unread.
+    applyStream(copy, "payments", "on_unknown_field: reject");
+
+    assertThat(findWaitReason(copy, "payments") != null).isTrue();
   }
 
   @Test
