@@ -168,6 +168,12 @@ public final class EventLoopGateway implements NodeGateway {
   }
 
   @Override
+  public boolean hasLaterChanges(String streamName) {
+    ClusterMetadata metadata = node.getMetadata();
+    return metadata != null && metadata.findLaterChanges(streamName) != null;
+  }
+
+  @Override
   public Catalog getCatalog() {
     ClusterMetadata metadata = node.getMetadata();
     return metadata == null ? Catalog.EMPTY : metadata.catalog();

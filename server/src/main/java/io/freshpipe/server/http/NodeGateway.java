@@ -65,6 +65,12 @@ public interface NodeGateway {
    */
   Catalog getCatalog();
 
+  /**
+   * Returns whether a restore has later changes for {@code streamName}, including those of a cold
+   * copy that the catalog does not have yet.
+   */
+  boolean hasLaterChanges(String streamName);
+
   /** Returns whether the metadata names an object store, which this node may lack. */
   boolean hasAdoptedStore();
 

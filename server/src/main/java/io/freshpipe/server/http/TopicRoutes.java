@@ -115,8 +115,10 @@ final class TopicRoutes {
     StreamSchema stream = catalog.findStream(name);
     // Release 0.3.0 drops laterChanges and keeps the source.
     boolean hasRestoreLoss =
-        catalog.getLaterChanges().containsKey(name)
-            || (stream != null && stream.sources().stream().anyMatch(LaterChanges::isSourceName));
+        stream == null
+            ? catalog.getLaterChanges().containsKey(name)
+            : node.hasLaterChanges(name)
+                || stream.sources().stream().anyMatch(LaterChanges::isSourceName);
     if (stream == null || stream.getTopic().cluster().isEmpty()) {
       if (hasRestoreLoss) {
         return acceptRestoreLoss(name);

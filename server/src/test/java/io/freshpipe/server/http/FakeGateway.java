@@ -35,6 +35,7 @@ final class FakeGateway implements NodeGateway {
   final List<Object> received = new CopyOnWriteArrayList<>();
   final List<BlockedProducer> blockedProducers = new CopyOnWriteArrayList<>();
   volatile boolean hasAdoptedStore;
+  volatile boolean awaitsTopicHolds;
   volatile Catalog catalog = Catalog.EMPTY;
   volatile RejectedResult rejectedResult = new RejectedResult.Unavailable("no leader");
   volatile AdminResult adminResult = AdminResult.of(AdminResult.Status.OK, "done");
@@ -151,6 +152,11 @@ final class FakeGateway implements NodeGateway {
   @Override
   public boolean hasAdoptedStore() {
     return hasAdoptedStore;
+  }
+
+  @Override
+  public boolean hasLaterChanges(String streamName) {
+    return awaitsTopicHolds || catalog.getLaterChanges().containsKey(streamName);
   }
 
   @Override

@@ -49,6 +49,19 @@ final class TopicRoutesTest {
     assertThat(node.received).containsExactly(ACCEPT_RESTORE_LOSS);
   }
 
+  @Test
+  void acceptsTheHoldOfAColdCopyBeforeTheCatalogHasIt() {
+    String topic = "{cluster: main, name: former}";
+    restoreCatalog(topic);
+    node.catalog = applyTopic(Catalog.EMPTY, topic);
+    acceptLoss();
+    assertThat(node.received).isEmpty();
+
+    node.awaitsTopicHolds = true;
+    acceptLoss();
+    assertThat(node.received).containsExactly(ACCEPT_RESTORE_LOSS);
+  }
+
   private void restoreCatalog(String topic) {
     Catalog restored = applyTopic(Catalog.EMPTY, topic);
     Catalog later = applyTopic(restored, "{cluster: main, name: current}");
