@@ -41,3 +41,6 @@ Three other mutants no longer compiled, and `pair-keeps-leader` had to follow a 
 | `heartbeats-before-leader-append` | A write wakes an idle group, which applies the heartbeats too. The rule matters only between the ticks of a group that is not idle. | `PendingRecordsTest` measures the proof's age at each append: at most 28 ms with the rule, and 34 ms without. |
 | `topic-compacted-batch` | Its first test needed a property that only Maven sets. | `FetchedBatchesTest` |
 | `heartbeat-omits-stored-counts` | It had been deleted, since its cost stayed within a cluster test's limit. | `ReplayProgressTest` |
+| `duplicate-waits` | A write of only duplicates also waits for a proof, and for the earlier writes of its queue. The rule still matters if the proof arrives before the write appends an alias. | `DuplicateCommitTest` |
+| `follower-keeps-batch-id` | A copy without a batch id gets its exact age, which also identifies a client's own copy. Only the batch id identifies the copy of a concurrent write. | `ResentBackfillTest.copyOfAConcurrentWriteIsAlreadyPresentAtTheNextLeader` |
+| `idle-limit-refuses-requests` | A measurement also refuses the test's Kafka batch, which exceeds the share's maximum. | `RequestMemoryTest`, with a request between the idle limit and the maximum |
