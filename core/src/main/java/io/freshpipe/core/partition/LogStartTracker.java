@@ -51,7 +51,8 @@ public final class LogStartTracker {
     return startsByIndex.floorEntry(index).getValue();
   }
 
-  void onTick(long lastOffset) {
+  /** With {@code isCopying}, the log is a child of {@code parent}, which is -1 if unknown. */
+  void onTick(long lastOffset, boolean isCopying, int parent) {
     if (!group.canPropose() || !history.isOpen()) {
       return;
     }
@@ -61,7 +62,25 @@ public final class LogStartTracker {
       group.propose(LogEntry.Kind.START, payload.toByteArray());
     } else if (lastStart.id() != getRecordedStart().id()
         && startsByIndex.lastKey() <= group.getCommitIndex()) {
-      history.reportStart(group.getGroupId(), lastStart, lastOffset);
+      if (isCopying) {
+        reportChildStart(
+            lastOffset, parent < 0 ? null : history.getRecordedStart(parent).position());
+      } else {
+        history.reportStart(group.getGroupId(), lastStart, lastOffset);
+      }
+    }
+  }
+
+  /**
+   * A child has yet to copy records of earlier history ids, so only its parent's start under the
+   * same id limits their offsets. A null {@code parentStart} gives no limit.
+   */
+  private void reportChildStart(long lastOffset, RecordedStart.@Nullable Position parentStart) {
+    if (parentStart == null) {
+      history.reportStart(group.getGroupId(), lastStart, Long.MAX_VALUE);
+    } else if (parentStart.historyId().equals(lastStart.historyId())) {
+      history.reportStart(
+          group.getGroupId(), lastStart, Math.max(lastOffset, parentStart.offset()));
     }
   }
 

@@ -311,7 +311,7 @@ public final class PartitionLog implements RaftListener {
 
   public void onTick(long nowNanos) {
     group.onTick(nowNanos);
-    starts.onTick(getLastOffset());
+    starts.onTick(getLastOffset(), splits.getLastPoint().isCopying(), splitChild.findParent());
     writes.onTick();
     applySkipIfDue();
     splitChild.onTick();

@@ -188,7 +188,8 @@ public final class LocalHistory {
    * A node's requests to the metadata leader, by partition.
    *
    * @param lossCounts the recorded counts to increment
-   * @param startOffsets each log's last offset, at or after its start
+   * @param startOffsets each log's last offset, at or after its start; for a child that is copying,
+   *     at least its parent's
    */
   public record Report(
       Map<Integer, LogStart> starts,

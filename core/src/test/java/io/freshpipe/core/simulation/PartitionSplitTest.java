@@ -52,6 +52,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What holds a partition's number across a split. {@link SplitScenarios} has the random faults. */
 class PartitionSplitTest {
@@ -324,6 +325,35 @@ class PartitionSplitTest {
     splitPartitions();
 
     assertThat(nodes.getHistoryId()).isEqualTo(historyId);
+  }
+
+  /** A session or a discarded child's tail can have an offset that the child copies later. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void childReportsALossOnlyAboveItsParentsOffsetAtTheFullStop(boolean stopsWhileCopying) {
+    createStream("");
+    writeEvents(40);
+    HistoryId earlierId = nodes.getHistoryId();
+    if (stopsWhileCopying) {
+      nodes.runCommand(1, new AdminCommand.SplitPartitions(2));
+      nodes.waitUntil(() -> getSplit().phase() == Phase.COPYING);
+    }
+
+    nodes.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+    nodes.timeline.runFor(SECOND);
+    nodes.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+    writeEvents(10);
+    splitPartitions();
+    nodes.timeline.runFor(SECOND);
+
+    assertThat(hasLostChildOffset(earlierId, 40)).isFalse();
+    assertThat(hasLostChildOffset(earlierId, 41)).isTrue();
+  }
+
+  private boolean hasLostChildOffset(HistoryId historyId, long offset) {
+    Response response =
+        nodes.sendRequest(1, new Request.CheckOffsets(1, historyId, Map.of(1, offset)));
+    return ((Response.OffsetCheck) response).hasLostEvents();
   }
 
   private void createStream(String source) {
