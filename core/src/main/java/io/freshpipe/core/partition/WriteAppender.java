@@ -1,5 +1,6 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.erasure.ErasedFields;
 import io.freshpipe.core.erasure.MaskedAliases;
 import io.freshpipe.core.erasure.RecordEraser;
@@ -163,11 +164,16 @@ final class WriteAppender {
 
   /**
    * Returns the erasures that precede the arrival of {@code copy}, and whose batch is requested.
-   * They may cover {@code copy} by its event time, although the resend filter lacks its id.
+   * They may cover {@code copy} by its event time, although the resend filter lacks its id. Before
+   * feature level 4, no batch collects that id, so the result also has the other such erasures.
    */
   private RecordEraser selectAliasEraser(StoredCopy copy) {
     RecordEraser eraser = RecordEraser.forRequestedBatch(host.getCatalog());
-    long maxId = Math.clamp(copy.selectLogAppendTime() - 1, 0, eraser.maxId());
+    long lastId =
+        host.getFeatureLevel() < FeatureLevels.FOURTH
+            ? host.getCatalog().getErasures().lastId()
+            : eraser.maxId();
+    long maxId = Math.clamp(copy.selectLogAppendTime() - 1, 0, lastId);
     return new RecordEraser(eraser.catalog(), maxId, eraser.batchId());
   }
 
