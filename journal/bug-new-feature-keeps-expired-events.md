@@ -23,7 +23,8 @@ for the first thirtieth of a stream's retention, and a test pinned it. The first
 - A rekey's copies have later log append times, so an added key kept the expired row.
 - `promote` compared the ranges' ends, which passed one loss of history and reported another that did not exist.
 
-**Open.** A longer retention refuses the events that such a feature would ignore, on a young stream as on any other.
+**Open.** A longer retention refuses the events that such a feature would ignore, on a young stream as on any other. A new window then still counts the events between the horizon and that limit,
+which the `last` ignores. The tester's script shows that on 0.3.0 too. Starting such a window at the limit was not tried.
 
 **Tests.** `VersionRulesTest`, two of whose cases had pinned the horizon and now pin the retention, `FeatureChecker` and `YoungStreamPromotionTest`.
-`RetentionChangeTest#longerRetentionAcceptsEarlierEventsBesideALaterWindowlessFeature` is an expected failure.
+`RetentionChangeTest` has an expected failure for each open part.

@@ -8,8 +8,6 @@
 
 **Fix.** A decimal column returns as `Decimal`s if a float would round one of its values. Other columns keep their floats, which existing programs expect.
 
-**Limit.** DuckDB rounds a decimal inside a list as it writes JSON, so the client never gets those digits.
-
 **Cost.** An output with a decimal column is parsed twice.
 
 **Test.** `test_training.DecimalLabelTest`.

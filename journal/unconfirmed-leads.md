@@ -11,6 +11,10 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - An `accept-loss` that is repeated after a 503 may accept the next loss too.
 - A write that waits at its leader for over 1 s after its catalog check may lose a new field, unmarked, in its training row.
 - Seen once: importing an export into its own stream after an erasure makes the surrogate a key.
+- An export can take an unacknowledged row of an interrupted import for a resend, if its id repeats, and give it another time.
+- With an export as `--events`, a resend whose keys are all new may be reported as missing.
+- A shared key field's two erasures are about 0.2 s apart. Another stream's event between them may be hidden until the batch.
+- Seen once: after four rekeys under pauses and kills, 5 of 6,389 rows differed from a tester's model. That client had not resent its `UNKNOWN` decisions, which probably explains it.
 - A disk from before `accept-loss --object` may keep the lost records if it leads before its downloads end, or seals them from its WAL.
 - Seen in a mixed cluster with 0.3.0: an upgraded node returned an erased key in another entity's `last`, and the new Python client returned a lower offset later in one call.
 - Seen in a mixed cluster with 0.3.0: a `DUPLICATE` had another `source_time` than its stored copy, and one retry through a 0.3.0 node moved backward.
@@ -24,7 +28,8 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - At their limits, erasures and their ids encode to 109 MB, and by estimate to over 130 MB if all ids are of late events. A peer frame has 134 MB.
 - A replica of 0.3.0 ignores a scan's filter of ids, so in a mixed cluster a rekey with retries can fetch a key's whole history for each page.
 - A change of leader after a long warm-up wait can end a shutdown before a failed peer's removal.
-- Seen once each: `split-faults` took 190 s against 174 s on 0.3.0, and `full-disk` aborted at a load factor of 0.25, at which 0.3.0 passed.
+- Seen once: `full-disk` aborted at a load factor of 0.25 on four CPUs, where 0.3.0 passed. It passed on eight.
+- Seen, also in 0.3.0: the `memory` drill causes over 200 transfers of leadership while new views replay. No write was refused.
 - Seen on saturated CPUs: in a loaded upgrade, nodes were unready for over 90 s three times. Three rekeys took over 40 s; one's holds timed out and started again.
 - Seen once: with heaps of 200 MiB, HTTP writes waited 9 s for request memory.
 - Seen under overload: Java calls exceeded their timeouts by up to 7 s, in a client that shared its CPUs with the flood.

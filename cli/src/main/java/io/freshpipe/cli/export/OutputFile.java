@@ -25,6 +25,9 @@ final class OutputFile {
   private static final String FORMULA_PATTERN =
       "(?s)(^|[;\\t\\r\\n])[\\s\"]*(=.|[-+@](.*[(|!*&]|([^;\\t\\r\\n]*\\W)?[A-Za-z]{1,3}[$]?\\d+\\b))";
 
+  private static final String NESTED_TYPE_PATTERN = "(?s).*]|(STRUCT|MAP)\\(.*";
+  private static final String DOUBLE_LIST_PATTERN = "(DOUBLE|FLOAT)\\[]";
+
   /** A file format, by extension. */
   enum Format {
     PARQUET,
@@ -124,7 +127,7 @@ final class OutputFile {
         database.executeSortedCopy(
             "COPY (SELECT %s FROM (SELECT %s FROM %s ORDER BY %s) AS sorted) TO %s (%s)"
                 .formatted(
-                    format == Format.JSON ? formatJsonLine(conversions.toString()) : conversions,
+                    format == Format.JSON ? formatJsonLine(conversions.toString(), columns) : conversions,
                     expressions,
                     source,
                     order,
@@ -149,9 +152,19 @@ final class OutputFile {
     };
   }
 
-  private static String formatJsonLine(String members) {
-    return "json_object(%s)::VARCHAR || %s"
-        .formatted(members, WorkDatabase.quoteText(ExportMarkers.JSON_LINE_SUFFIX));
+  private static String formatJsonLine(String members, List<Column> columns) {
+    String json = "json_object(" + members + ")";
+    return "(%s)::VARCHAR || %s"
+        .formatted(
+            columns.stream().anyMatch(OutputFile::hasNestedDouble) ? quoteNonFiniteNumbers(json) : json,
+            WorkDatabase.quoteText(ExportMarkers.JSON_LINE_SUFFIX));
+  }
+
+  /** Returns whether {@code column} has doubles that {@link #convertDouble} does not reach. */
+  private static boolean hasNestedDouble(Column column) {
+    return column.sqlType().matches(NESTED_TYPE_PATTERN)
+        && column.sqlType().matches("(?s).*(DOUBLE|FLOAT).*")
+        && !column.sqlType().matches(DOUBLE_LIST_PATTERN);
   }
 
   /** Each format has its {@link ExportMarkers marker}. A line of JSON is one unquoted cell. */
@@ -170,14 +183,13 @@ final class OutputFile {
     if (format == Format.PARQUET) {
       return expression;
     }
-    if (column.sqlType().matches("(DOUBLE|FLOAT)\\[]")) {
+    if (column.sqlType().matches(DOUBLE_LIST_PATTERN)) {
       return "to_json(list_transform(%s, lambda x: %s))".formatted(expression, convertDouble("x"));
     }
-    if (column.sqlType().matches("(?s).*]|(STRUCT|MAP)\\(.*")) {
+    // A line of JSON converts its nested columns itself, since a second parse would round decimals.
+    if (format == Format.CSV && column.sqlType().matches(NESTED_TYPE_PATTERN)) {
       String json = "to_json(" + expression + ")";
-      return column.sqlType().matches("(?s).*(DOUBLE|FLOAT).*")
-          ? quoteNonFiniteNumbers(json)
-          : json;
+      return hasNestedDouble(column) ? quoteNonFiniteNumbers(json) : json;
     }
     return format == Format.JSON && column.sqlType().matches("DOUBLE|FLOAT")
         ? convertDouble(expression)

@@ -121,6 +121,18 @@ class IrregularLabelsIntegrationTest {
   }
 
   @Test
+  void nestedDecimalsKeepEveryDigit() throws Exception {
+    Path parquet = directory.resolve("decimals.parquet");
+    String digits = "12345678901234567890.25";
+    executeSql(
+        "COPY (%1$s, [%2$s] AS fees, {'fee': %2$s, 'score': 'NaN'::DOUBLE} AS review) TO '%3$s'"
+            .formatted(SQL_ROW, digits + "::DECIMAL(38, 2)", parquet));
+    fixture.runSuccessfully(createCommand(parquet.toString()));
+    assertThat(Files.readString(Path.of(parquet + ".jsonl")))
+        .contains("\"fees\":[" + digits + "]", "{\"fee\":" + digits + ",\"score\":\"NaN\"}");
+  }
+
+  @Test
   void labelsAreReadFromAnAnonymousPipe() throws Exception {
     Process reader = new ProcessBuilder("sleep", "600").start();
     try {

@@ -29,6 +29,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -457,6 +458,28 @@ class TrainingSetIntegrationTest {
 
     assertThat(exportAttempts("collisions", time))
         .containsExactlyInAnyOrder("0 other 1", "0 c null", "1500 c 1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The first attempt's time would merge the resend with another event of its new key",
+      withExceptions = TwoTimesError.class)
+  void exportedResendHasOneTimeBesideAnotherEventOfItsKey() throws Exception {
+    applyStreamWithTwoKeys("conflicts");
+    long time = System.currentTimeMillis() / 1000 * 1000 - 4877;
+    String rows = "event_id,event_time,card,shop\ne,%d,other,1\n".formatted(time);
+    fixture.runSuccessfully("backfill", "conflicts", fixture.writeFile("conflicts.csv", rows));
+    writeAttempt("conflicts", time, Map.of("card", "c"));
+    writeAttempt("conflicts", time + 1500, Map.of("card", "c", "shop", 1));
+
+    // An import counts each time of an id as an event of card c.
+    if (exportAttempts("conflicts", time).containsAll(List.of("0 c null", "1500 c 1"))) {
+      throw new TwoTimesError();
+    }
+  }
+
+  private static final class TwoTimesError extends AssertionError {
+    private static final long serialVersionUID = 1;
   }
 
   private void applyStreamWithTwoKeys(String name) throws Exception {

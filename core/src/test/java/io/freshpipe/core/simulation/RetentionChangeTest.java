@@ -228,6 +228,28 @@ class RetentionChangeTest {
     assertThat(readTotal(2)).isEqualTo(eventTime);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A window starts at the horizon, which trails a limited extension's expiry time",
+      withExceptions = ExpiredEventError.class)
+  void newWindowIgnoresAnEventThatALimitedExtensionLeavesExpired() {
+    applyVersion("7d", 1, COUNT.formatted("1h"));
+    long eventTime = test.timeline.getWallMillis() - TimeUnit.DAYS.toMillis(7) + 5000;
+    assertThat(tryWriteEvent(eventTime)).isTrue();
+    test.timeline.runFor(10 * SECOND);
+    applyVersion("7d", 2, "total: {stream: payments, function: last, value: event_time}");
+
+    applyVersion("90d", 3, COUNT.formatted("60d"));
+
+    if ((readTotal(2) == null) != readTotal(3).equals(0L)) {
+      throw new ExpiredEventError();
+    }
+  }
+
+  private static final class ExpiredEventError extends AssertionError {
+    private static final long serialVersionUID = 1;
+  }
+
   private static final class RefusedEventError extends AssertionError {
     private static final long serialVersionUID = 1;
   }
