@@ -127,7 +127,9 @@ final class OutputFile {
         database.executeSortedCopy(
             "COPY (SELECT %s FROM (SELECT %s FROM %s ORDER BY %s) AS sorted) TO %s (%s)"
                 .formatted(
-                    format == Format.JSON ? formatJsonLine(conversions.toString(), columns) : conversions,
+                    format == Format.JSON
+                        ? formatJsonLine(conversions.toString(), columns)
+                        : conversions,
                     expressions,
                     source,
                     order,
@@ -156,7 +158,9 @@ final class OutputFile {
     String json = "json_object(" + members + ")";
     return "(%s)::VARCHAR || %s"
         .formatted(
-            columns.stream().anyMatch(OutputFile::hasNestedDouble) ? quoteNonFiniteNumbers(json) : json,
+            columns.stream().anyMatch(OutputFile::hasNestedDouble)
+                ? quoteNonFiniteNumbers(json)
+                : json,
             WorkDatabase.quoteText(ExportMarkers.JSON_LINE_SUFFIX));
   }
 
