@@ -67,6 +67,7 @@ public final class RaftGroup {
   private long previousTickIndex;
   private long followersReachedNanos;
   private long requestedSealOffset;
+  private long ruleRepeatedNanos = Watermark.NO_PROOF;
   private boolean needsNextTick;
   private boolean isIdle;
 
@@ -343,11 +344,11 @@ public final class RaftGroup {
 
   /**
    * Returns null unless the commit index covers all that the replica has acknowledged or served:
-   * after a restart, only a proof shows that. A leader's must also cover the earlier terms and
-   * memberships, whose replicas are not asked.
+   * after a restart or {@link #repeatRestartRule}, only a later proof shows that. A leader's must
+   * also cover the earlier terms and memberships, whose replicas are not asked.
    */
   public @Nullable CommitReport createCommitReport() {
-    if (getProofNanos() == Watermark.NO_PROOF) {
+    if (getProofNanos() <= ruleRepeatedNanos) {
       return null;
     }
     if (leadership == null) {
@@ -388,6 +389,7 @@ public final class RaftGroup {
   public void repeatRestartRule() {
     leaveIdleState();
     enterTerm(getTerm(), nodeId);
+    ruleRepeatedNanos = host.getNowNanos();
     recovery.startRule();
   }
 

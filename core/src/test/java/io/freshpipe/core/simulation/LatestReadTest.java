@@ -175,6 +175,17 @@ class LatestReadTest {
     assertThat(getGroup(firstId).createCommitReport()).isNull();
   }
 
+  /** Another process of its node may have acknowledged entries that it lacks. */
+  @Test
+  void replicaThatRepeatsTheRestartRuleReportsOnlyAfterALaterProof() {
+    assertThat(getGroup(firstId).createCommitReport()).isNotNull();
+
+    getMachine(firstId).getProcess().runOnLoop(() -> getGroup(firstId).repeatRestartRule());
+
+    nodes.waitUntil(() -> getGroup(firstId).createCommitReport() == null);
+    nodes.waitUntil(() -> getGroup(firstId).createCommitReport() != null);
+  }
+
   @Test
   void newLeaderReportsOnlyAfterACommitInItsTerm() {
     delayDisks(firstId, secondId);
