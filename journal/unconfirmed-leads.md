@@ -14,6 +14,7 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - An export can take an unacknowledged row of an interrupted import for a resend, if its id repeats, and give it another time.
 - With an export as `--events`, a resend whose keys are all new may be reported as missing.
 - A shared key field's two erasures are about 0.2 s apart. Another stream's event between them may be hidden until the batch.
+- A pipeline can declare a source named `restore.topics`, which is taken for the restore's.
 - Seen once: after four rekeys under pauses and kills, 5 of 6,389 rows differed from a tester's model. That client had not resent its `UNKNOWN` decisions, which probably explains it.
 - A disk from before `accept-loss --object` may keep the lost records if it leads before its downloads end, or seals them from its WAL.
 - Seen in a mixed cluster with 0.3.0: an upgraded node returned an erased key in another entity's `last`, and the new Python client returned a lower offset later in one call.
@@ -27,6 +28,8 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - Much undecodable data with old timestamps may time out a Kafka producer, since its write waits for that search.
 - At their limits, erasures and their ids encode to 109 MB, and by estimate to over 130 MB if all ids are of late events. A peer frame has 134 MB.
 - A replica of 0.3.0 ignores a scan's filter of ids, so in a mixed cluster a rekey with retries can fetch a key's whole history for each page.
+- An idempotent Kafka producer takes an entry for its epoch in each partition, of a node's 50,000 sequences.
+- An export's search for resends may take quadratic time if many partial rows share one id and key.
 - A change of leader after a long warm-up wait can end a shutdown before a failed peer's removal.
 - Seen once: `full-disk` aborted at a load factor of 0.25 on four CPUs, where 0.3.0 passed. It passed on eight.
 - Seen, also in 0.3.0: the `memory` drill causes over 200 transfers of leadership while new views replay. No write was refused.

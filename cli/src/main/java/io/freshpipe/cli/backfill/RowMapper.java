@@ -91,12 +91,16 @@ final class RowMapper {
 
   /**
    * Clears the element of {@link ExportedTimes}' column in {@code values}, unless it has the event
-   * time. A program that has rewritten the export may have changed the time's text.
+   * time. A program that has rewritten the export may have changed the time's text, and the options
+   * for times ask for that text.
    */
   void clearUnusableTime(@Nullable Object[] values, Supplier<Collection<String>> columnNames) {
     if (exportedTimeIndex >= 0
         && values[exportedTimeIndex] != null
-        && !(file.options().isExport && ExportedTimes.isEventTime(mapping, columnNames.get()))) {
+        && !(file.options().isExport
+            && file.options().timeZone == null
+            && file.options().timeFormat == null
+            && ExportedTimes.isEventTime(mapping, columnNames.get()))) {
       values[exportedTimeIndex] = null;
     }
   }

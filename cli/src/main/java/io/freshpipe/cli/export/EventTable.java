@@ -69,7 +69,14 @@ final class EventTable {
     List<OutputFile.Column> columns =
         new ArrayList<>(listColumns(stream.eventIdField(), stream.eventTimeField(), name -> name));
     if (ExportedTimes.hasColumn(stream)) {
-      columns.add(new OutputFile.Column(ExportedTimes.COLUMN_NAME, "events.time", "BIGINT"));
+      // Where the text gives the time, the column is null, so that an edit of the text counts.
+      String expression =
+          """
+          CASE WHEN regexp_full_match(%1$s, '\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:\\d\\d(\\.\\d{1,9})?(Z|[-+]\\d\\d:\\d\\d)')
+            AND epoch_ms(try_cast(%1$s AS TIMESTAMPTZ)) = events.time THEN NULL ELSE events.time END
+          """
+              .formatted("(" + columns.get(1).expression() + ")::VARCHAR");
+      columns.add(new OutputFile.Column(ExportedTimes.COLUMN_NAME, expression, "BIGINT"));
     }
     return columns;
   }

@@ -14,6 +14,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.Statement;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
@@ -476,6 +477,34 @@ class TrainingSetIntegrationTest {
     if (exportAttempts("conflicts", time).containsAll(List.of("0 c null", "1500 c 1"))) {
       throw new TwoTimesError();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"offset, +09:00, --json", "local, '', --time-zone=Asia/Tokyo"})
+  void editedTimeTextOfAnExportIsImported(String name, String offset, String option)
+      throws Exception {
+    String pipeline =
+        """
+        streams:
+          text_NAME: {retention: 9d, event_time_field: created, fields: {card: string, created: string}, keys: {card: card}}
+          edited_NAME: {retention: 9d, event_time_field: created, fields: {card: string}, keys: {card: card}}
+        """;
+    fixture.runSuccessfully(
+        "apply", fixture.writeFile("edit.yaml", pipeline.replace("NAME", name)));
+    LocalDate date = LocalDate.now(ZoneOffset.UTC).minusDays(2);
+    String rows = "event_id,created,card\ne,%sT09:00:01%s,c\n".formatted(date, offset);
+    fixture.runSuccessfully(
+        "backfill", "text_" + name, fixture.writeFile("edit.csv", rows), "--time-zone=Asia/Tokyo");
+    Path file = directory.resolve("edited-" + name + ".jsonl");
+    fixture.runSuccessfully("export", "text_" + name, "--output", file.toString());
+    Files.writeString(file, Files.readString(file).replace("T09:00:01", "T09:00:02"));
+
+    fixture.runSuccessfully("backfill", "edited_" + name, file.toString(), option);
+
+    fixture.runSuccessfully("export", "edited_" + name, "--output", file.toString());
+    assertThat(readRows(file))
+        .map(row -> row.path("created").asLong())
+        .containsExactly(date.atTime(0, 0, 2).toInstant(ZoneOffset.UTC).toEpochMilli());
   }
 
   private static final class TwoTimesError extends AssertionError {
