@@ -36,3 +36,22 @@ Each bug's file has the costs that this load does not show.
 
 No run had a violation or a decision that was not fresh. At factor 10, the median CPU time is 5% higher, and above the release's range; so are the read and acknowledgment p99.
 With `--decide`, 8, 29 and 6 answers in 35,811 decisions [lost their position](bug-position-below-concurrent-result.md), against none in the release.
+
+## With the restored topics, the erased ids' times and the Kafka epoch's round trip
+
+9ba58001 and c5cdf754 ran in the same way. Four loads ran side by side, each with two CPUs for its generator. c5cdf754 lacks later repairs of files, erasures, splits and polls.
+The machine waited 70 CPU-seconds for its host in the third run of c5cdf754, and 18 in the first of 9ba58001; the other runs waited under 3.
+
+| load | commit | context age p99.9, ms | read p99, ms | ack p99, ms | cores, all nodes | replay |
+| --- | --- | --- | --- | --- | --- | --- |
+| factor 1 | 9ba58001 | 56; 57; 52 | 4.6; 3.6; 4.1 | 35; 32; 33 | 2.47; 2.35; 2.36 | 5.4; 5.5; 6.1 |
+| | c5cdf754 | 51; 50; 70 | 3.8; 3.9; 7.3 | 35; 31; 55 | 2.42; 2.24; 2.85 | 5.3; 5.6; 5.6 |
+| factor 1, `--decide` | 9ba58001 | 45; 43; 46 | 16; 17; 13 | 30; 30; 27 | 2.90; 2.68; 2.66 | 5.6; 5.5; 5.6 |
+| | c5cdf754 | 42; 26; 124 | 17; 13; 31 | 29; 24; 48 | 2.76; 2.54; 3.20 | 5.9; 5.3; 5.5 |
+| factor 1, `--interface kafka` | 9ba58001 | 63; 58; 47 | 12; 6.8; 4.7 | 64; 60; 53 | 2.94; 2.88; 2.82 | 5.3; 5.4; 5.8 |
+| | c5cdf754 | 52; 50; 77 | 5.8; 5.1; 16 | 61; 57; 101 | 2.92; 2.85; 3.35 | 5.5; 5.9; 5.8 |
+| factor 10 | 9ba58001 | 40; 41; 38 | 3.7; 3.9; 3.4 | 39; 39; 40 | 9.18; 9.43; 9.15 | 5.1; 5.1; 5.3 |
+| | c5cdf754 | 39; 40; 43 | 3.5; 3.8; 4.0 | 40; 40; 42 | 9.42; 8.99; 10.18 | 5.1; 5.2; 5.1 |
+
+None of these runs had a violation or a decision that was not fresh, and each median of CPU time lies within the release's range.
+The fourth load, factor 4, was overloaded in all three runs of the release and two of c5cdf754, probably since two CPUs are too few for its generator.
