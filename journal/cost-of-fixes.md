@@ -55,3 +55,9 @@ The machine waited 70 CPU-seconds for its host in the third run of c5cdf754, and
 
 None of these runs had a violation or a decision that was not fresh, and each median of CPU time lies within the release's range.
 The fourth load, factor 4, was overloaded in all three runs of the release and two of c5cdf754, probably since two CPUs are too few for its generator.
+So factor 4 ran again alone, with six CPUs for the generator, against ceccef6e. No run had a violation.
+
+| commit | context age p99.9, ms | read p99, ms | ack p99, ms | cores, all nodes | replay | not fresh |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9ba58001 | 160; 78; 54 | 20; 5.3; 4.7 | 101; 44; 40 | 4.53; 3.81; 3.79 | 4.8; 5.2; 5.4 | 0; 0; 0 |
+| ceccef6e | 164; 58; 74 | 17; 4.3; 7.5 | 88; 39; 54 | 4.48; 3.75; 4.24 | 4.9; 5.3; 5.2 | 15; 0; 0 |
