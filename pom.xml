@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.freshpipe</groupId>
   <artifactId>freshpipe-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>freshpipe</name>
   <description>Per-key decision context with a proven staleness bound.</description>

@@ -51,7 +51,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "  freshpipe get card_activity c-17",
       "  freshpipe cluster down"
     },
-    version = "freshpipe 0.4.0",
+    version = "freshpipe 0.5.0",
     scope = ScopeType.INHERIT)
 public final class Main {
   private static final List<Class<?>> COMMANDS =

@@ -1,6 +1,5 @@
 package io.freshpipe.core.backup;
 
-import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.objects.LogTail;
@@ -10,6 +9,7 @@ import io.freshpipe.core.objects.ObjectRepair;
 import io.freshpipe.core.objects.StoredMetadata;
 import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.objects.TailPins;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.ClusterHistory;

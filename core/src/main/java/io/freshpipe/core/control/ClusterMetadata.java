@@ -1,6 +1,7 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.core.restore.RecordedStart;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.core.transport.MetadataStamp;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -117,7 +118,7 @@ public record ClusterMetadata(
         catalog,
         replayedEventCounts,
         recentCommands,
-        FeatureLevels.findCommonLevel(nodes));
+        FeatureLevelNegotiation.findCommonLevel(nodes));
   }
 
   /**

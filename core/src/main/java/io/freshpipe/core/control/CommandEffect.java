@@ -21,6 +21,7 @@ import io.freshpipe.core.pipeline.PipelineException;
 import io.freshpipe.core.pipeline.PromotionCheck;
 import io.freshpipe.core.pipeline.VersionReservations;
 import io.freshpipe.core.runtime.CompilationTask;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.core.topic.LaterTopics;
 import io.freshpipe.protocol.MalformedDataException;
@@ -116,7 +117,7 @@ record CommandEffect(
           changeView(viewCommand, metadata, timeMillis, fullHistoryViewIds);
       case DropView drop -> dropView(drop.view(), metadata);
       case DropStream drop -> dropStream(drop.stream(), metadata.catalog());
-      case AdminCommand.FinalizeUpgrade _ -> FeatureLevels.raiseLevel(metadata);
+      case AdminCommand.FinalizeUpgrade _ -> FeatureLevelNegotiation.raiseLevel(metadata);
       case AdminCommand.SplitPartitions split ->
           SplitPlanner.requestSplit(split.partitionCount(), metadata);
       case AdminCommand.CancelSplit _ -> SplitPlanner.cancelSplit(metadata);

@@ -631,7 +631,8 @@ public final class ControlPlane {
   }
 
   private void checkFeatureLevel(ClusterMetadata metadata) {
-    String incompatibility = FeatureLevels.findIncompatibility(self, metadata.featureLevel());
+    String incompatibility =
+        FeatureLevelNegotiation.findIncompatibility(self, metadata.featureLevel());
     if (incompatibility != null) {
       throw new IllegalStateException(incompatibility);
     }

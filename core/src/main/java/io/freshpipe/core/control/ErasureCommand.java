@@ -3,6 +3,7 @@ package io.freshpipe.core.control;
 import io.freshpipe.core.erasure.LongKeys;
 import io.freshpipe.core.feature.Fingerprints;
 import io.freshpipe.core.objects.AcceptedLosses;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;

@@ -3,6 +3,7 @@ package io.freshpipe.core.control;
 import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.restore.LogStart;
 import io.freshpipe.core.restore.RecordedStart;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.core.topic.LaterTopics;
 import io.freshpipe.protocol.message.ClusterHistory;
 import java.util.List;

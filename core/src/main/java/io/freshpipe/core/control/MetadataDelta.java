@@ -1,6 +1,7 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.core.restore.RecordedStart;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.CatalogDelta;

@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.VersionRange;
 import io.freshpipe.protocol.catalog.CatalogCodec;

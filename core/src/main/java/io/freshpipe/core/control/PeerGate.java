@@ -111,7 +111,7 @@ public final class PeerGate {
             stamp.historyId());
     return mismatch != null
         ? mismatch
-        : FeatureLevels.findIncompatibility(self, stamp.featureLevel());
+        : FeatureLevelNegotiation.findIncompatibility(self, stamp.featureLevel());
   }
 
   /**

@@ -3,6 +3,7 @@ package io.freshpipe.core.control;
 import io.freshpipe.core.pipeline.EvaluationRulesPlanner;
 import io.freshpipe.core.pipeline.LimitedWindows;
 import io.freshpipe.core.pipeline.RegroupingPlanner;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureGroup;
 import io.freshpipe.protocol.catalog.Regrouping;

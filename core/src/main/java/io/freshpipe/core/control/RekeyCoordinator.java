@@ -1,6 +1,7 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.core.rekey.RekeyReport;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.RekeyProgress;
 import io.freshpipe.protocol.catalog.RekeyProgress.Partition;

@@ -2,6 +2,7 @@ package io.freshpipe.core.control;
 
 import io.freshpipe.core.control.AdminResult.Status;
 import io.freshpipe.core.migration.CatalogMigration;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.core.split.PartitionSplit.Phase;
 import io.freshpipe.protocol.message.NodeAddress;

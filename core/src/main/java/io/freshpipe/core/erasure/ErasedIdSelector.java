@@ -1,7 +1,7 @@
 package io.freshpipe.core.erasure;
 
 import io.freshpipe.core.control.ErasureCommand;
-import io.freshpipe.core.control.FeatureLevels;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.ErasedEvents.ErasedId;

@@ -2,12 +2,12 @@ package io.freshpipe.core.partition;
 
 import static io.freshpipe.protocol.record.RecordTimes.RESEND_WINDOW_MILLIS;
 
-import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.erasure.ErasedFields;
 import io.freshpipe.core.erasure.ErasedIdSelector;
 import io.freshpipe.core.erasure.MaskedAliases;
 import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.core.history.StoredCopy;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;

@@ -2,7 +2,6 @@ package io.freshpipe.core.partition;
 
 import static io.freshpipe.core.control.ErasureCommand.TIME_MARGIN_MILLIS;
 
-import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.erasure.ErasedIdSelector;
 import io.freshpipe.core.erasure.ErasedRetries;
 import io.freshpipe.core.history.HistorySnapshot;
@@ -10,6 +9,7 @@ import io.freshpipe.core.history.PartitionHistory;
 import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.core.history.StoredCopy;
 import io.freshpipe.core.objects.StoredErasures;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;

@@ -1,6 +1,6 @@
 package io.freshpipe.core.partition;
 
-import io.freshpipe.core.control.FeatureLevels;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.ResendFilter;
 import java.util.ArrayList;

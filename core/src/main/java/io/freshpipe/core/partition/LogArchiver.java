@@ -1,8 +1,8 @@
 package io.freshpipe.core.partition;
 
-import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.runtime.FeatureLevels;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -3,8 +3,8 @@ package io.freshpipe.core.partition;
 import static io.freshpipe.protocol.record.RecordTimes.MAX_ORDER_LEAD_MILLIS;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.freshness.IndexedWatermark;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.core.transport.ClusterClock;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;

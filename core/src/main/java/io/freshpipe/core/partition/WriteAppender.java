@@ -1,10 +1,10 @@
 package io.freshpipe.core.partition;
 
-import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.erasure.ErasedFields;
 import io.freshpipe.core.erasure.MaskedAliases;
 import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.core.history.StoredCopy;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;

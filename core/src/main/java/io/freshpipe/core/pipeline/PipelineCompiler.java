@@ -1,7 +1,7 @@
 package io.freshpipe.core.pipeline;
 
-import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.expression.ViewScopes;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Catalog.DroppedVersion;

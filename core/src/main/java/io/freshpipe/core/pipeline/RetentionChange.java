@@ -1,6 +1,6 @@
 package io.freshpipe.core.pipeline;
 
-import io.freshpipe.core.control.FeatureLevels;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ExpiredRecords;
 import io.freshpipe.protocol.catalog.RetentionGrowth;

@@ -3,8 +3,8 @@ package io.freshpipe.core.pipeline;
 import static io.freshpipe.core.expression.Suggestions.quoteText;
 import static io.freshpipe.core.expression.Suggestions.suggestName;
 
-import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.expression.ViewScopes;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.LegacyOrder;

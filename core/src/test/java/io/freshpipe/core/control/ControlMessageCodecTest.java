@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.freshpipe.core.control.ControlMessage.Envelope;
 import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.restore.LogStart;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.CatalogDelta;
 import io.freshpipe.protocol.message.ClusterHistory;

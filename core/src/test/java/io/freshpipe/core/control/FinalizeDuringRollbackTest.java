@@ -2,6 +2,7 @@ package io.freshpipe.core.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.core.runtime.MemoryFileStore;
 import io.freshpipe.protocol.VersionRange;
 import java.util.ArrayList;

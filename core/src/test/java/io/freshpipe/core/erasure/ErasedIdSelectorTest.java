@@ -3,7 +3,7 @@ package io.freshpipe.core.erasure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.FeatureLevels;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ErasedEvents;

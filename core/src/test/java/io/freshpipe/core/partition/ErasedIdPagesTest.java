@@ -2,7 +2,7 @@ package io.freshpipe.core.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.FeatureLevels;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.ErasedEvents.ErasedId;
 import io.freshpipe.protocol.catalog.ResendFilter;

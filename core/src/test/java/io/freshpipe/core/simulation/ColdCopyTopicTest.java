@@ -7,7 +7,7 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlPlane;
-import io.freshpipe.core.control.FeatureLevels;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.core.topic.RestoredTopicHold;
 import io.freshpipe.protocol.catalog.LaterChanges;
 import java.io.IOException;

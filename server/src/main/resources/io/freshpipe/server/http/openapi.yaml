@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: freshpipe
-  version: 0.4.0
+  version: 0.5.0
   description: Per-key decision context with a proven staleness bound. Every node serves every route.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:

@@ -1,32 +1,12 @@
 package io.freshpipe.core.control;
 
-import io.freshpipe.protocol.VersionRange;
+import io.freshpipe.core.runtime.FeatureLevels;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The feature level in the metadata decides which formats nodes may write and send. A release that
- * adds anything that the previous one could not read or safely ignore adds a level, and uses the
- * addition only from that level on. Until an operator raises the level, the previous release can
- * therefore run beside it, or replace it.
- */
-public final class FeatureLevels {
-  /** The level in metadata that releases before 0.2.0 stored. */
-  static final int FIRST = 1;
-
-  /** The highest level in metadata that release 0.2.0 stored. */
-  public static final int SECOND = 2;
-
-  /** The level of release 0.3.0. Stored metadata with a lower level is read as having this one. */
-  static final int BASELINE = 3;
-
-  /** The level of the formats and messages that release 0.3.0 cannot read or safely ignore. */
-  public static final int FOURTH = 4;
-
-  /** The levels that this release can run at. */
-  public static final VersionRange SUPPORTED = new VersionRange(BASELINE, FOURTH);
-
-  private FeatureLevels() {}
+/** Compares the {@link FeatureLevels} that nodes support with each other and with the cluster's. */
+final class FeatureLevelNegotiation {
+  private FeatureLevelNegotiation() {}
 
   /** Returns the highest level that all of {@code nodes} support, apart from removed ones. */
   static int findCommonLevel(List<NodeEntry> nodes) {
