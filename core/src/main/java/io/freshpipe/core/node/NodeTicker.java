@@ -55,6 +55,7 @@ final class NodeTicker {
   }
 
   private void startTick(long nowNanos) {
+    context.getReplication().getLoopLoad().updateLoad(nowNanos);
     ReplicaTimers timers = node.replicaSet().getTimers();
     CyclePacer.Tick tick =
         pacer.startTick(

@@ -8,6 +8,7 @@ import io.freshpipe.core.raft.RaftMessage;
 import io.freshpipe.core.raft.RaftMessageCodec;
 import io.freshpipe.core.raft.SharedWal;
 import io.freshpipe.core.raft.TransferReason;
+import io.freshpipe.core.runtime.LoopLoad;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.transport.PeerChannel;
@@ -38,12 +39,14 @@ final class ShardReplication implements RaftHost {
   private final Queue<Runnable> urgentAppends = new ArrayDeque<>();
   private final Set<Integer> urgentPeerIds = new HashSet<>();
   private final FlushPacer pacer = new FlushPacer();
+  private final LoopLoad loopLoad;
 
   ShardReplication(NodeServices services, NodeRuntime runtime, PeerNetwork network) {
     this.services = services;
     this.runtime = runtime;
     heartbeats = new Heartbeats(runtime.transport()::isLosingPackets);
     this.network = network;
+    loopLoad = new LoopLoad(runtime.clock());
     wal = services.getWal().openWal(runtime.clock(), runtime.eventLoop());
     catchUpBudget = new CatchUpBudget(runtime.clock().getMonotonicNanos());
   }
@@ -143,6 +146,10 @@ final class ShardReplication implements RaftHost {
     urgentAppends.add(append);
     urgentPeerIds.addAll(followerIds);
     pacer.requestUrgentFlush();
+  }
+
+  LoopLoad getLoopLoad() {
+    return loopLoad;
   }
 
   FlushPacer getPacer() {

@@ -13,6 +13,14 @@ public interface NodeClock {
     return getMonotonicNanos();
   }
 
+  /**
+   * Returns the time in which the calling thread has run or waited for a CPU, or 0 if not known.
+   * Only differences on one thread have a meaning.
+   */
+  default long getThreadAwakeNanos() {
+    return 0;
+  }
+
   /** Returns the recently used share of the CPU quota or else of the machine, or 0 if not known. */
   default double getCpuLoad() {
     return 0;

@@ -15,6 +15,8 @@ public final class SystemClock implements NodeClock {
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final long originNanos = System.nanoTime() - FIRST_READING_NANOS;
   private final CpuLoadSampler loadSampler = new CpuLoadSampler(Path.of("/proc"));
+  private final ThreadLocal<RunQueueTime> runQueueTimes =
+      ThreadLocal.withInitial(RunQueueTime::new);
   private volatile double cpuLoad;
 
   /**
@@ -46,5 +48,10 @@ public final class SystemClock implements NodeClock {
   @Override
   public long getThreadCpuNanos() {
     return threads.getCurrentThreadCpuTime();
+  }
+
+  @Override
+  public long getThreadAwakeNanos() {
+    return getThreadCpuNanos() + runQueueTimes.get().readWaitNanos();
   }
 }

@@ -1,0 +1,51 @@
+package io.freshpipe.core.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import org.junit.jupiter.api.Test;
+
+final class LoopLoadTest {
+  private static final long TICK_NANOS = 10_000_000;
+
+  private long nowNanos = 1_000_000_000;
+  private long awakeNanos = 5_000_000_000L;
+  private final LoopLoad load =
+      new LoopLoad(
+          new NodeClock() {
+            @Override
+            public long getMonotonicNanos() {
+              return nowNanos;
+            }
+
+            @Override
+            public long getWallMillis() {
+              return 0;
+            }
+
+            @Override
+            public long getThreadAwakeNanos() {
+              return awakeNanos;
+            }
+          });
+
+  @Test
+  void followsTheAwakeShareWithinTwoSeconds() {
+    runTicks(1, 0);
+    assertThat(load.getLoad()).isZero();
+
+    runTicks(200, 0.9);
+    assertThat(load.getLoad()).isCloseTo(0.9, within(0.03));
+
+    runTicks(200, 0.2);
+    assertThat(load.getLoad()).isCloseTo(0.2, within(0.03));
+  }
+
+  private void runTicks(int tickCount, double awakeShare) {
+    for (int i = 0; i < tickCount; i++) {
+      nowNanos += TICK_NANOS;
+      awakeNanos += (long) (awakeShare * TICK_NANOS);
+      load.updateLoad(nowNanos);
+    }
+  }
+}
