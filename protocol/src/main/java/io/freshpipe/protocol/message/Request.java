@@ -216,6 +216,9 @@ public sealed interface Request {
    * @param waitMillis how long the replica may wait before it fails with {@code BEHIND}
    * @param rank below {@link #RANK_COUNT}, and equal for all reads of a decision. An overloaded
    *     node serves the lowest first
+   * @param timeoutMillis the time that remained of the caller's deadline when the read was sent,
+   *     rounded up, or {@link #NO_TIMEOUT}. The node counts it from the read's arrival, and may
+   *     then fail the read with {@code THROTTLED} instead of evaluating it
    */
   record Read(
       long requestId,
@@ -228,9 +231,38 @@ public sealed interface Request {
       int waitMillis,
       ReadArguments arguments,
       @Nullable ReadEvent event,
-      int rank)
+      int rank,
+      int timeoutMillis)
       implements Request {
     public static final int RANK_COUNT = 32;
+    public static final int NO_TIMEOUT = 0;
+
+    public Read(
+        long requestId,
+        int partition,
+        String view,
+        int version,
+        byte[] key,
+        long minOffset,
+        boolean latest,
+        int waitMillis,
+        ReadArguments arguments,
+        @Nullable ReadEvent event,
+        int rank) {
+      this(
+          requestId,
+          partition,
+          view,
+          version,
+          key,
+          minOffset,
+          latest,
+          waitMillis,
+          arguments,
+          event,
+          rank,
+          NO_TIMEOUT);
+    }
 
     public Read(
         long requestId,
@@ -297,7 +329,8 @@ public sealed interface Request {
           waitMillis,
           arguments,
           event,
-          rank);
+          rank,
+          timeoutMillis);
     }
 
     public Read withArguments(ReadArguments newArguments) {
@@ -312,7 +345,8 @@ public sealed interface Request {
           waitMillis,
           newArguments,
           event,
-          rank);
+          rank,
+          timeoutMillis);
     }
   }
 

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 /** A node's answer to the {@link Request} with the same id. */
 @SuppressWarnings("ArrayRecordComponent") // Buffers are handed over, not copied or compared.
 public sealed interface Response {
+  /** The load of a response that has none, such as one from release 0.4.0. */
+  int UNKNOWN_LOAD = -1;
+
   long requestId();
 
   /**
@@ -105,6 +108,8 @@ public sealed interface Response {
    * @param clockBaselines what the client must check before it uses {@code boundNanos}
    * @param historyId the node's current id
    * @param group the parts of the key that the node took from the read's event
+   * @param loadPercent the recent share of time in which the answering shard's event loop was not
+   *     asleep, from 0 to 100, or {@link #UNKNOWN_LOAD}
    */
   record Context(
       long requestId,
@@ -119,10 +124,43 @@ public sealed interface Response {
       long viewFingerprint,
       ClockBaselines clockBaselines,
       HistoryId historyId,
-      List<Object> group)
+      List<Object> group,
+      int loadPercent)
       implements Response {
     /** The bound of an answer whose age the node cannot prove: 50 years. */
     public static final long UNPROVEN_BOUND_NANOS = ClockSum.UNKNOWN_NANOS;
+
+    /** Creates an answer without a load. */
+    public Context(
+        long requestId,
+        long metadataVersion,
+        int viewId,
+        long offset,
+        long evaluatedAt,
+        long boundNanos,
+        Stage slowestStage,
+        @Nullable String limitingSource,
+        byte[] features,
+        long viewFingerprint,
+        ClockBaselines clockBaselines,
+        HistoryId historyId,
+        List<Object> group) {
+      this(
+          requestId,
+          metadataVersion,
+          viewId,
+          offset,
+          evaluatedAt,
+          boundNanos,
+          slowestStage,
+          limitingSource,
+          features,
+          viewFingerprint,
+          clockBaselines,
+          historyId,
+          group,
+          UNKNOWN_LOAD);
+    }
 
     /** Creates an answer without a fingerprint. */
     public Context(
@@ -221,7 +259,19 @@ public sealed interface Response {
    * A request that was not served.
    *
    * @param leaderId the partition's leader, or {@code NodeAddress.NO_NODE}
+   * @param loadPercent as in {@link Context}, if the request was a read that reached its shard
    */
-  record Failure(long requestId, ErrorCode code, int leaderId, long metadataVersion, String message)
-      implements Response {}
+  record Failure(
+      long requestId,
+      ErrorCode code,
+      int leaderId,
+      long metadataVersion,
+      String message,
+      int loadPercent)
+      implements Response {
+    public Failure(
+        long requestId, ErrorCode code, int leaderId, long metadataVersion, String message) {
+      this(requestId, code, leaderId, metadataVersion, message, UNKNOWN_LOAD);
+    }
+  }
 }

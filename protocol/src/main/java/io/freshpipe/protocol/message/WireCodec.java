@@ -80,7 +80,10 @@ public final class WireCodec {
   private static final int WRITE_SEND_TIMES_TAG = 10;
   private static final int READ_EVENT_TAG = 4;
   private static final int READ_RANK_TAG = 5;
+  private static final int READ_TIMEOUT_TAG = 6;
   private static final int CONTEXT_GROUP_TAG = 3;
+  private static final int CONTEXT_LOAD_TAG = 4;
+  private static final int FAILURE_LOAD_TAG = 2;
   private static final int ROUTING_UNCONFIRMED_TAG = 1;
   private static final int REPORT_KEY_COUNT_TAG = 1;
 
@@ -113,6 +116,9 @@ public final class WireCodec {
       }
       if (read.rank() != 0) {
         writer.writeField(READ_RANK_TAG, () -> writer.writeVarLong(read.rank()));
+      }
+      if (read.timeoutMillis() != Request.Read.NO_TIMEOUT) {
+        writer.writeField(READ_TIMEOUT_TAG, () -> writer.writeVarLong(read.timeoutMillis()));
       }
     } else if (request instanceof Request.ReadClock) {
       writeHeader(READ_CLOCK, request.requestId(), writer);
@@ -250,7 +256,8 @@ public final class WireCodec {
             reader.readVarInt(),
             arguments,
             reader.seekField(READ_EVENT_TAG) ? ReadEvent.readFrom(reader) : null,
-            reader.seekField(READ_RANK_TAG) ? reader.readVarInt() : 0);
+            reader.seekField(READ_RANK_TAG) ? reader.readVarInt() : 0,
+            reader.seekField(READ_TIMEOUT_TAG) ? reader.readVarInt() : Request.Read.NO_TIMEOUT);
       }
       case READ_CLOCK -> new Request.ReadClock(requestId);
       case CHECK_OFFSETS ->
@@ -382,9 +389,11 @@ public final class WireCodec {
       if (written.duplicateDetails().stream().anyMatch(each -> each.event().isKnown())) {
         writer.writeField(WRITTEN_STORED_EVENTS_TAG, () -> writeStoredEvents(written, writer));
       }
-    } else if (response instanceof Response.Failure failure
-        && failure.code() != failure.code().getGeneralError()) {
-      writer.writeField(FAILURE_SPECIFIC_CODE_TAG, () -> writer.writeCode(failure.code()));
+    } else if (response instanceof Response.Failure failure) {
+      if (failure.code() != failure.code().getGeneralError()) {
+        writer.writeField(FAILURE_SPECIFIC_CODE_TAG, () -> writer.writeCode(failure.code()));
+      }
+      writeLoad(FAILURE_LOAD_TAG, failure.loadPercent(), writer);
     } else if (response instanceof Response.Routing routing) {
       writeRoutingFields(routing, writer);
     }
@@ -400,6 +409,17 @@ public final class WireCodec {
     if (!context.group().isEmpty()) {
       writer.writeField(CONTEXT_GROUP_TAG, () -> ReadArguments.writeGroup(context.group(), writer));
     }
+    writeLoad(CONTEXT_LOAD_TAG, context.loadPercent(), writer);
+  }
+
+  private static void writeLoad(int tag, int loadPercent, ByteWriter writer) {
+    if (loadPercent != Response.UNKNOWN_LOAD) {
+      writer.writeField(tag, () -> writer.writeVarLong(loadPercent));
+    }
+  }
+
+  private static int readLoad(int tag, ByteReader reader) {
+    return reader.seekField(tag) ? reader.readVarInt() : Response.UNKNOWN_LOAD;
   }
 
   private static void writeRoutingFields(Response.Routing routing, ByteWriter writer) {
@@ -607,7 +627,8 @@ public final class WireCodec {
             ? ClockBaselines.readFrom(reader)
             : ClockBaselines.NONE,
         historyId,
-        reader.seekField(CONTEXT_GROUP_TAG) ? ReadArguments.readGroup(reader) : List.of());
+        reader.seekField(CONTEXT_GROUP_TAG) ? ReadArguments.readGroup(reader) : List.of(),
+        readLoad(CONTEXT_LOAD_TAG, reader));
   }
 
   private static Response readFailure(long requestId, ByteReader reader) {
@@ -623,7 +644,8 @@ public final class WireCodec {
               .findAny()
               .orElse(error);
     }
-    return new Response.Failure(requestId, error, leaderId, metadataVersion, message);
+    return new Response.Failure(
+        requestId, error, leaderId, metadataVersion, message, readLoad(FAILURE_LOAD_TAG, reader));
   }
 
   private static void writeReplicaStatus(Response.ReplicaStatus status, ByteWriter writer) {

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Pins the bytes of the requests' fields of release 0.3.0. */
+/** Pins the bytes of the messages' fields of release 0.3.0 and later. */
 class WireFormatTest {
   private static final HistoryId HISTORY_ID = new HistoryId(3, 9);
 
@@ -22,6 +22,40 @@ class WireFormatTest {
     assertEncoding(
         new Request.Read(1, 2, "v", 3, new byte[] {4}, 5, true, 6, ReadArguments.NONE, null, 7),
         "110301000000020176030104050106050107");
+  }
+
+  @Test
+  void timeoutIsOptionalFieldSixOfARead() {
+    assertEncoding(
+        new Request.Read(1, 2, "v", 3, new byte[] {4}, 5, true, 6, ReadArguments.NONE, null, 0, 8),
+        "110301000000020176030104050106060108");
+  }
+
+  @Test
+  void loadIsOptionalFieldFourOfAnAnswer() {
+    assertEncoding(
+        new Response.Context(
+            1,
+            2,
+            3,
+            4,
+            5,
+            6,
+            Stage.LOG,
+            null,
+            new byte[] {7},
+            ViewFingerprint.NONE,
+            ClockBaselines.NONE,
+            HISTORY_ID,
+            List.of(),
+            80),
+        "174301030900000000000000020304050600000107040150");
+  }
+
+  @Test
+  void loadIsOptionalFieldTwoOfAFailure() {
+    assertEncoding(
+        new Response.Failure(1, ErrorCode.THROTTLED, 2, 3, "m", 0), "0a4501050203016d020100");
   }
 
   @Test
@@ -76,6 +110,16 @@ class WireFormatTest {
         "5805010201730001050000000000000001020400000000000000080102000000000000000300"
             + "0000000000000400000000000000010601020000000000000002000000000000000300000000"
             + "00000008030900000000000000");
+  }
+
+  private static void assertEncoding(Response response, String expectedHex) {
+    ByteWriter writer = new ByteWriter();
+    WireCodec.writeResponse(response, writer);
+
+    assertThat(HexFormat.of().formatHex(writer.toByteArray())).isEqualTo(expectedHex);
+    assertThat(WireCodec.readResponse(new ByteReader(HexFormat.of().parseHex(expectedHex))))
+        .usingRecursiveComparison()
+        .isEqualTo(response);
   }
 
   private static void assertEncoding(Request request, String expectedHex) {
