@@ -259,14 +259,11 @@ public final class EventBuilder {
    * field of an added key keeps that value, as in the stream's earlier events.
    */
   private void clearEmptyKeys() {
-    boolean hasEarlierKey = false;
+
     for (StreamSchema.KeyBinding binding : schema.keys()) {
-      // Release 0.3.0 scans an event only under its first non-null key, which must have a record.
-      if ((binding.addedTime() == 0 || !(hasEarlierKey || binding.keepsEmptyValue()))
-          && "".equals(strings[binding.fieldIndex()])) {
+      if (binding.addedTime() == 0 && "".equals(strings[binding.fieldIndex()])) {
         isPresent[binding.fieldIndex()] = false;
       }
-      hasEarlierKey |= isPresent[binding.fieldIndex()];
     }
   }
 

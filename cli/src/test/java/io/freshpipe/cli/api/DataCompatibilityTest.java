@@ -7,6 +7,7 @@ import io.freshpipe.cli.Main;
 import io.freshpipe.cli.cluster.ClusterOptions;
 import io.freshpipe.cli.cluster.LocalCluster;
 import io.freshpipe.cli.cluster.LocalNode;
+import io.freshpipe.core.runtime.FeatureLevels;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -64,6 +65,11 @@ class DataCompatibilityTest {
                     .findValuesAsString("http_url"))
             .contains(node.httpUrl());
       }
+      // A lower stored level is raised without finalize-upgrade, and no higher one is.
+      assertThat(
+              fixture.callRoute(1, "GET", "/v1/status", "").json().path("feature_level").intValue())
+          .isEqualTo(
+              Math.max(FeatureLevels.SUPPORTED.min(), expected.path("feature_level").asInt(0)));
       assertResults(fixture, 1, expected.path("results"));
       if (expected.has("session_token")) {
         assertSessionContinues(fixture, expected);
@@ -95,7 +101,14 @@ class DataCompatibilityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.3.0.zip", "0.4.0-pre.zip", "0.4.0-pre2.zip", "0.4.0-pre3.zip"})
+  @ValueSource(
+      strings = {
+        "0.3.0.zip",
+        "0.4.0-pre.zip",
+        "0.4.0-pre2.zip",
+        "0.4.0-pre3.zip",
+        "0.4.0-store.zip"
+      })
   void restoresTheBackupOfARelease(String archiveName) throws Exception {
     try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE_DIRECTORY.resolve(archiveName))) {
       JsonNode expected = JSON.readTree(Files.readString(archive.getPath("expected.json")));

@@ -173,8 +173,7 @@ public record RestorePoint(
   private StreamSchema extendRetention(StreamSchema stream, @Nullable StreamSchema later) {
     return later == null
         ? stream
-        : RetentionChange.adoptRetention(
-            stream, later, metadata.catalog(), completeTime, metadata.featureLevel());
+        : RetentionChange.adoptRetention(stream, later, metadata.catalog(), completeTime);
   }
 
   /** Records what {@code laterCatalogs} have changed in the streams that read a topic. */

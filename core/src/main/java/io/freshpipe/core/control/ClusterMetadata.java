@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param secondLevelTimeMillis the cluster time at which the feature level reached 2, or 0 if it
  *     was never raised to that
  * @param split null until the first {@code split-partitions}
- * @param storeId the identity of the object store; null without one, and below feature level 4
+ * @param storeId the identity of the object store; null without one, and until it is recorded
  */
 public record ClusterMetadata(
     long version,
@@ -63,7 +63,7 @@ public record ClusterMetadata(
 
       secondLevelTimeMillis = Long.MAX_VALUE;
     }
-    featureLevel = Math.max(featureLevel, FeatureLevels.BASELINE);
+    featureLevel = Math.max(featureLevel, FeatureLevels.THIRD);
     nodes = List.copyOf(nodes);
     partitions = List.copyOf(partitions);
     replayedEventCounts = Collections.unmodifiableMap(new TreeMap<>(replayedEventCounts));
@@ -202,8 +202,7 @@ public record ClusterMetadata(
    * Returns whether the first version after the restore of a cold copy is yet to hold the topics.
    */
   boolean awaitsTopicHolds() {
-    return featureLevel >= FeatureLevels.FOURTH
-        && history.getCurrentId().precedesRestoreOf(version);
+    return history.getCurrentId().precedesRestoreOf(version);
   }
 
   /** Returns what a reader of {@code streamName} must wait for after a restore, or null. */
@@ -254,7 +253,15 @@ public record ClusterMetadata(
 
   /** Returns whether a cluster with an object store has yet to record its identity. */
   public boolean lacksStoreId() {
-    return storeId == null && featureLevel >= FeatureLevels.FOURTH;
+    return storeId == null;
+  }
+
+  /**
+   * Returns the feature level at which this release runs on this metadata. It exceeds {@link
+   * #featureLevel} only until the first delta after a full stop has recorded it.
+   */
+  int getRunningLevel() {
+    return Math.max(featureLevel, FeatureLevels.SUPPORTED.min());
   }
 
   public int getPartitionCount() {
@@ -342,7 +349,10 @@ public record ClusterMetadata(
    */
   public MetadataStamp createStamp(NodeRole role, boolean isHistoryOpen) {
     return new MetadataStamp(
-        version, featureLevel, history.getCurrentId(), isHistoryOpen && role == NodeRole.REPLICA);
+        version,
+        getRunningLevel(),
+        history.getCurrentId(),
+        isHistoryOpen && role == NodeRole.REPLICA);
   }
 
   /** Lists every host as a replica, since the node that a partition leaves may still lead it. */

@@ -21,7 +21,6 @@ import io.freshpipe.core.pipeline.PipelineException;
 import io.freshpipe.core.pipeline.PromotionCheck;
 import io.freshpipe.core.pipeline.VersionReservations;
 import io.freshpipe.core.runtime.CompilationTask;
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.core.topic.LaterTopics;
 import io.freshpipe.protocol.MalformedDataException;
@@ -167,28 +166,19 @@ record CommandEffect(
               catalog,
               apply.yaml(),
               new ApplyOptions(
-                  apply.maxRate(),
-                  apply.rebuild(),
-                  timeMillis,
-                  oversizedGroupIds,
-                  apply.force(),
-                  metadata.featureLevel()));
+                  apply.maxRate(), apply.rebuild(), timeMillis, oversizedGroupIds, apply.force()));
     } catch (PipelineException e) {
       return changeNothing(Status.BAD_REQUEST, String.valueOf(e.getMessage()));
     }
     Catalog newCatalog =
-        metadata.featureLevel() < FeatureLevels.FOURTH
-            ? applied.catalog()
-            : TopicLoads.updateLoads(
-                catalog,
-                EvaluationRulesPlanner.updateRules(
-                    RetentionHorizons.recordNewStreams(
-                        metadata, RekeyCoordinator.keepEmptyValues(applied.catalog()), timeMillis),
-                    catalog.nextViewId()),
-                timeMillis);
-    if (metadata.featureLevel() >= FeatureLevels.FOURTH) {
-      newCatalog = FieldPropagation.markAddedFields(catalog, newCatalog);
-    }
+        TopicLoads.updateLoads(
+            catalog,
+            EvaluationRulesPlanner.updateRules(
+                RetentionHorizons.recordNewStreams(
+                    metadata, RekeyCoordinator.keepEmptyValues(applied.catalog()), timeMillis),
+                catalog.nextViewId()),
+            timeMillis);
+    newCatalog = FieldPropagation.markAddedFields(catalog, newCatalog);
     newCatalog = LaterTopics.updateCatalog(newCatalog, timeMillis);
     List<ViewVersion> views = new ArrayList<>();
     for (int viewId : applied.viewIds()) {

@@ -632,7 +632,7 @@ public final class ControlPlane {
 
   private void checkFeatureLevel(ClusterMetadata metadata) {
     String incompatibility =
-        FeatureLevelNegotiation.findIncompatibility(self, metadata.featureLevel());
+        FeatureLevelNegotiation.findIncompatibility(self, metadata.getRunningLevel());
     if (incompatibility != null) {
       throw new IllegalStateException(incompatibility);
     }

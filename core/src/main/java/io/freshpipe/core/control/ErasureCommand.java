@@ -3,7 +3,6 @@ package io.freshpipe.core.control;
 import io.freshpipe.core.erasure.LongKeys;
 import io.freshpipe.core.feature.Fingerprints;
 import io.freshpipe.core.objects.AcceptedLosses;
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
@@ -40,7 +39,7 @@ public final class ErasureCommand {
     try {
       key =
           command.entity().equals(AcceptedLosses.ENTITY)
-              ? encodeObjectKey(command.key(), metadata.featureLevel())
+              ? encodeObjectKey(command.key())
               : encodeKey(command, catalog, timeMillis);
     } catch (IllegalArgumentException e) {
       return CommandEffect.changeNothing(
@@ -59,7 +58,7 @@ public final class ErasureCommand {
     }
     long secret = erasures.secrets().isEmpty() ? command.secret() : erasures.secrets().getFirst();
     long keyHash = Erasure.hashKey(secret, key, 0, key.length);
-    boolean hasFourthLevel = metadata.featureLevel() >= FeatureLevels.FOURTH;
+
     FoldedKey foldedKey = FoldedKey.hashKey(secret, new String(key, StandardCharsets.UTF_8));
     Erasure erasure =
         new Erasure(
@@ -70,8 +69,8 @@ public final class ErasureCommand {
             key.length,
             timeMillis + TIME_MARGIN_MILLIS,
             command.surrogate(),
-            hasFourthLevel ? Erasure.hashFingerprint(secret, Fingerprints.hashText(key)) : 0,
-            hasFourthLevel && foldedKey.hash() != keyHash ? foldedKey : null);
+            Erasure.hashFingerprint(secret, Fingerprints.hashText(key)),
+            foldedKey.hash() != keyHash ? foldedKey : null);
     erasures = erasures.addErasures(List.of(erasure), 0);
     if (command.isUrgent()) {
       erasures = erasures.withProgress(erasures.progress().withUrgentId(erasures.lastId()));
@@ -79,11 +78,7 @@ public final class ErasureCommand {
     return CommandEffect.changeCatalog("the key is erased", catalog.withErasures(erasures));
   }
 
-  private static byte[] encodeObjectKey(String objectKey, int featureLevel) {
-    if (featureLevel < FeatureLevels.FOURTH) {
-      throw new IllegalArgumentException(
-          "accepting the loss of an object needs feature level 4; run finalize-upgrade");
-    }
+  private static byte[] encodeObjectKey(String objectKey) {
     if (!AcceptedLosses.isSegmentKey(objectKey)) {
       throw new IllegalArgumentException(
           "the object's key must be one that status names, such as segments/0/5-3f9a1c0d5e7b2a46-1-2-900");

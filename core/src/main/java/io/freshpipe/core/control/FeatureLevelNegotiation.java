@@ -60,7 +60,7 @@ final class FeatureLevelNegotiation {
                 node.featureLevels(),
                 level > node.featureLevels().max()
                     ? "upgrade the node"
-                    : "run 'freshpipe finalize-upgrade' with the previous release first");
+                    : "start release 0.4.0 on this node again, and run 'freshpipe finalize-upgrade' once all nodes have that release; or stop all nodes, and start them with this release");
   }
 
   private static List<NodeEntry> listMembers(List<NodeEntry> nodes) {

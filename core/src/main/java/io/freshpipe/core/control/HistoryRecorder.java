@@ -3,7 +3,6 @@ package io.freshpipe.core.control;
 import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.restore.LogStart;
 import io.freshpipe.core.restore.RecordedStart;
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.core.topic.LaterTopics;
 import io.freshpipe.protocol.message.ClusterHistory;
 import java.util.List;
@@ -50,8 +49,8 @@ final class HistoryRecorder {
       return null;
     }
     MetadataDelta delta =
-        MetadataDelta.createHistoryDelta(
-            metadata.version() + 1, addId(metadata, localHistory.isMarkedRestored()), Map.of());
+        MetadataDelta.createOpeningDelta(
+            metadata, addId(metadata, localHistory.isMarkedRestored()));
     return metadata.awaitsTopicHolds()
         ? delta.withCatalog(
             metadata,
@@ -78,9 +77,7 @@ final class HistoryRecorder {
             int lossCount = recorded.lossCount() + (isIntact ? 0 : 1);
             Long offset = reportedStartOffsets.get(partition);
             RecordedStart.Position position =
-                offset == null || metadata.featureLevel() < FeatureLevels.FOURTH
-                    ? null
-                    : new RecordedStart.Position(start.historyId(), offset);
+                offset == null ? null : new RecordedStart.Position(start.historyId(), offset);
             changes.put(partition, new RecordedStart(start.id(), lossCount, position));
           }
         });

@@ -132,6 +132,25 @@ record MetadataDelta(
         version, List.of(), Map.of(), null, Map.of(), null, 0, 0, 0, history, starts, null, null);
   }
 
+  /** Returns the first delta after a full stop. It also raises a stored level that is too low. */
+  static MetadataDelta createOpeningDelta(ClusterMetadata base, ClusterHistory history) {
+    int level = base.getRunningLevel() > base.featureLevel() ? base.getRunningLevel() : 0;
+    return new MetadataDelta(
+        base.version() + 1,
+        List.of(),
+        Map.of(),
+        null,
+        Map.of(),
+        null,
+        level,
+        0,
+        0,
+        history,
+        Map.of(),
+        null,
+        null);
+  }
+
   /** Returns this history delta with a change of the catalog of {@code base}. */
   MetadataDelta withCatalog(ClusterMetadata base, Catalog newCatalog) {
     CatalogDelta change = CatalogDelta.between(base.catalog(), newCatalog);
@@ -142,7 +161,7 @@ record MetadataDelta(
         null,
         Map.of(),
         null,
-        0,
+        featureLevel,
         0,
         0,
         history,

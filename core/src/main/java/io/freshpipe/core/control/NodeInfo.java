@@ -38,11 +38,6 @@ public record NodeInfo(
     return new NodeInfo(address, machine, zone, role, featureLevels, newBootId);
   }
 
-  /** Returns what metadata of {@code featureLevel} stores of this node. */
-  NodeInfo toFeatureLevel(int featureLevel) {
-    return featureLevel >= FeatureLevels.FOURTH ? this : withBootId(null);
-  }
-
   public int id() {
     return address.id();
   }

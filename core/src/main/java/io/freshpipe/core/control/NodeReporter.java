@@ -187,10 +187,7 @@ final class NodeReporter {
 
   private void sendRegistrationIfNeeded(@Nullable ClusterMetadata metadata, long nowNanos) {
     NodeEntry entry = metadata == null ? null : metadata.findNode(self.id());
-    boolean isRegistered =
-        metadata != null
-            && entry != null
-            && entry.info().equals(self.toFeatureLevel(metadata.featureLevel()));
+    boolean isRegistered = entry != null && entry.info().equals(self);
     Set<Integer> recipientIds = new TreeSet<>();
     if (leaderId == NodeAddress.NO_NODE) {
       if (metadata != null) {

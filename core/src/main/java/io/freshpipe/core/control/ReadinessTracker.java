@@ -1,6 +1,5 @@
 package io.freshpipe.core.control;
 
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
@@ -128,10 +127,8 @@ final class ReadinessTracker {
   }
 
   private boolean isServed(int viewId, int partition, ClusterMetadata metadata, long nowNanos) {
-    // Replicas answer decisions with a write. Beside index nodes, release 0.3.0 reports no views.
-    boolean needsReplicas =
-        !metadata.hasIndexNodes() || metadata.featureLevel() >= FeatureLevels.FOURTH;
-    return (!needsReplicas || isServedBy(NodeRole.REPLICA, viewId, partition, metadata, nowNanos))
+    // Replicas answer decisions with a write, also beside index nodes.
+    return isServedBy(NodeRole.REPLICA, viewId, partition, metadata, nowNanos)
         && (!metadata.hasIndexNodes()
             || isServedBy(NodeRole.INDEX, viewId, partition, metadata, nowNanos));
   }

@@ -3,7 +3,6 @@ package io.freshpipe.core.control;
 import io.freshpipe.core.pipeline.EvaluationRulesPlanner;
 import io.freshpipe.core.pipeline.LimitedWindows;
 import io.freshpipe.core.pipeline.RegroupingPlanner;
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureGroup;
 import io.freshpipe.protocol.catalog.Regrouping;
@@ -59,10 +58,7 @@ final class Regrouper {
       }
       if (checkedRulesVersion != metadata.version()) {
         checkedRulesVersion = metadata.version();
-        updatedCatalog =
-            metadata.featureLevel() < FeatureLevels.FOURTH
-                ? null
-                : updateGroups(catalog, timeMillis);
+        updatedCatalog = updateGroups(catalog, timeMillis);
       }
       return updatedCatalog == null ? startRegrouping(metadata, timeMillis) : updatedCatalog;
     }

@@ -1,7 +1,6 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.core.rekey.RekeyReport;
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.RekeyProgress;
 import io.freshpipe.protocol.catalog.RekeyProgress.Partition;
@@ -149,7 +148,7 @@ public final class RekeyCoordinator {
    */
   @Nullable Catalog advanceRekeys(ClusterMetadata metadata, long timeMillis, long nowNanos) {
     Catalog advanced = advanceKeys(metadata, timeMillis, nowNanos);
-    if (advanced != null || metadata.featureLevel() < FeatureLevels.FOURTH) {
+    if (advanced != null) {
       return advanced;
     }
     Catalog upgraded = keepEmptyValues(metadata.catalog());

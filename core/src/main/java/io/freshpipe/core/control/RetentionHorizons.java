@@ -1,7 +1,6 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.core.pipeline.LimitedWindows;
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.RetentionSuspension;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -72,7 +71,6 @@ final class RetentionHorizons {
     int epoch = MetadataVersions.getRestoreEpoch(metadata.version());
     if (epoch == 0
         || timeMillis == 0
-        || metadata.featureLevel() < FeatureLevels.FOURTH
         || catalog.streams().stream().allMatch(stream -> hasSuspension(stream, epoch))) {
       return raiseHorizons(catalog, timeMillis, nowNanos);
     }
@@ -93,7 +91,7 @@ final class RetentionHorizons {
     return suspension != null && suspension.restoreEpoch() == restoreEpoch;
   }
 
-  /** Marks the streams of a cold copy that is restored at feature level 4. */
+  /** Marks the streams of a cold copy that has just been restored. */
   static Catalog recordRestore(Catalog restored) {
     return restored.withStreams(
         restored.streams().stream()

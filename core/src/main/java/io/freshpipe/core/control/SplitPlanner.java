@@ -2,7 +2,6 @@ package io.freshpipe.core.control;
 
 import io.freshpipe.core.control.AdminResult.Status;
 import io.freshpipe.core.migration.CatalogMigration;
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.core.split.PartitionSplit.Phase;
 import io.freshpipe.protocol.message.NodeAddress;
@@ -147,9 +146,7 @@ final class SplitPlanner {
    */
   private @Nullable Integer findNodeThatBlocksChildren() {
     List<Integer> downIds = listDownHostIds();
-    if (metadata.featureLevel() < FeatureLevels.FOURTH
-        || downIds.size() != 1
-        || split.omitsNode(downIds.getFirst())) {
+    if (downIds.size() != 1 || split.omitsNode(downIds.getFirst())) {
       return null;
     }
     int downId = downIds.getFirst();

@@ -70,13 +70,12 @@ final class TopologyManager {
     registrations.put(
         node.id(),
         new NodeInfo(
-                node.address(),
-                node.machine(),
-                node.zone(),
-                role,
-                node.featureLevels(),
-                node.bootId())
-            .toFeatureLevel(metadata.featureLevel()));
+            node.address(),
+            node.machine(),
+            node.zone(),
+            role,
+            node.featureLevels(),
+            node.bootId()));
   }
 
   void recordReport(NodeReport report, ClusterMetadata metadata) {

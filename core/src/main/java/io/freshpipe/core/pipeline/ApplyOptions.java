@@ -1,6 +1,5 @@
 package io.freshpipe.core.pipeline;
 
-import io.freshpipe.core.runtime.FeatureLevels;
 import java.util.Set;
 
 /**
@@ -12,16 +11,14 @@ import java.util.Set;
  * @param timeMillis the cluster time, which new fields of existing streams record
  * @param oversizedGroupIds the groups that are known to have an oversized row
  * @param force whether a change may delete events
- * @param featureLevel that of the cluster
  */
 public record ApplyOptions(
     long maxReplayRate,
     boolean rebuild,
     long timeMillis,
     Set<Integer> oversizedGroupIds,
-    boolean force,
-    int featureLevel) {
+    boolean force) {
   public ApplyOptions(long maxReplayRate, boolean rebuild, long timeMillis) {
-    this(maxReplayRate, rebuild, timeMillis, Set.of(), false, FeatureLevels.FOURTH);
+    this(maxReplayRate, rebuild, timeMillis, Set.of(), false);
   }
 }

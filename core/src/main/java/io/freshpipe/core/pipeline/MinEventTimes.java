@@ -1,7 +1,6 @@
 package io.freshpipe.core.pipeline;
 
 import io.freshpipe.core.expression.ViewScopes;
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
@@ -68,9 +67,6 @@ final class MinEventTimes {
             Comparator.<Feature>comparingInt(other -> other.getExpiredRecords().ranges().size())
                 .thenComparingLong(Feature::minEventTime))
         .map(other -> feature.withHistoryLimits(other.minEventTime(), other.getExpiredRecords()))
-        .orElse(
-            options.featureLevel() < FeatureLevels.FOURTH
-                ? limited
-                : LimitedWindows.replaceMinEventTime(limited, stream, timeMillis));
+        .orElse(LimitedWindows.replaceMinEventTime(limited, stream, timeMillis));
   }
 }

@@ -1,7 +1,6 @@
 package io.freshpipe.core.pipeline;
 
 import io.freshpipe.core.expression.ViewScopes;
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Catalog.DroppedVersion;
@@ -143,11 +142,9 @@ public final class PipelineCompiler {
                 .formatted(
                     stream.name(),
                     Instant.ofEpochMilli(expiryTime),
-                    options.featureLevel() < FeatureLevels.FOURTH
-                        ? "the upgrade is not finalized"
-                        : expiryTime <= original.getErasureProgress().computeExpiredEndTime()
-                            ? "earlier ones may belong to an erasure that has expired"
-                            : "a feature that was applied earlier ignores them"));
+                    expiryTime <= original.getErasureProgress().computeExpiredEndTime()
+                        ? "earlier ones may belong to an erasure that has expired"
+                        : "a feature that was applied earlier ignores them"));
       }
     }
     if (stream.rejectsUnknownFields() != previous.rejectsUnknownFields()) {

@@ -1,6 +1,5 @@
 package io.freshpipe.core.pipeline;
 
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ExpiredRecords;
 import io.freshpipe.protocol.catalog.RetentionGrowth;
@@ -14,8 +13,7 @@ import java.util.TreeSet;
 /** Changes the retention of an existing stream. */
 public final class RetentionChange {
   /** Requests a retention that accepts event times from {@code startTime} on. */
-  private record ExtensionOptions(
-      long retentionMillis, long startTime, long timeMillis, int featureLevel) {}
+  private record ExtensionOptions(long retentionMillis, long startTime, long timeMillis) {}
 
   private RetentionChange() {}
 
@@ -26,8 +24,7 @@ public final class RetentionChange {
     RetentionGrowth growth = stream.retentionGrowth();
     long timeMillis = options.timeMillis();
     ExtensionOptions extension =
-        new ExtensionOptions(
-            retentionMillis, timeMillis - retentionMillis, timeMillis, options.featureLevel());
+        new ExtensionOptions(retentionMillis, timeMillis - retentionMillis, timeMillis);
     if (retentionMillis == stream.retentionMillis()) {
       if (growth == null) {
         return stream;
@@ -69,11 +66,7 @@ public final class RetentionChange {
    * expired records and limits of {@code later} describe other data and other features.
    */
   public static StreamSchema adoptRetention(
-      StreamSchema stream,
-      StreamSchema later,
-      Catalog catalog,
-      long completeTime,
-      int featureLevel) {
+      StreamSchema stream, StreamSchema later, Catalog catalog, long completeTime) {
     // A continuous upload's catalog can be newer than its logs.
     long timeMillis =
         completeTime
@@ -89,8 +82,7 @@ public final class RetentionChange {
         new ExtensionOptions(
             Math.max(stream.retentionMillis(), later.retentionMillis()),
             Math.min(expiryTime, laterExpiryTime),
-            timeMillis,
-            featureLevel);
+            timeMillis);
     return extendStream(stream, extension, laterGrowth.formerMillis(), catalog);
   }
 
@@ -121,8 +113,7 @@ public final class RetentionChange {
     long timeMillis = options.timeMillis();
     long startTime = stream.computeExpiryTime(timeMillis);
     // The horizon is above the expiry time only if it was set by clocks that were ahead.
-    boolean mayLowerStart =
-        options.featureLevel() >= FeatureLevels.FOURTH && stream.retentionHorizon() <= startTime;
+    boolean mayLowerStart = stream.retentionHorizon() <= startTime;
     if (mayLowerStart) {
       startTime =
           Math.min(

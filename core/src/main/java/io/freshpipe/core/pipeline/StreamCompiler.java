@@ -4,7 +4,6 @@ import static io.freshpipe.core.expression.Suggestions.quoteText;
 import static io.freshpipe.core.expression.Suggestions.suggestName;
 
 import io.freshpipe.core.expression.ViewScopes;
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.LegacyOrder;
@@ -235,10 +234,7 @@ final class StreamCompiler {
     KeyBinding previous = existing == null ? null : existing.findKey(entityId);
     if (previous == null) {
       requireNoErasedEvents(value, entity, fieldIndex);
-      long nextErasureId =
-          existing == null || options.featureLevel() < FeatureLevels.FOURTH
-              ? 0
-              : catalog.getErasures().lastId() + 1;
+      long nextErasureId = existing == null ? 0 : catalog.getErasures().lastId() + 1;
       keys.add(
           new KeyBinding(entityId, entity, fieldIndex, addedTime, 0, null, false, nextErasureId));
       value.requireSize(keys.size(), MAX_KEYS);

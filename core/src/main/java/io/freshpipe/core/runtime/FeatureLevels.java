@@ -16,7 +16,7 @@ public final class FeatureLevels {
   public static final int SECOND = 2;
 
   /** The level of release 0.3.0. Stored metadata with a lower level is read as having this one. */
-  public static final int BASELINE = 3;
+  public static final int THIRD = 3;
 
   /** The level of release 0.4.0. */
   public static final int FOURTH = 4;
@@ -24,8 +24,11 @@ public final class FeatureLevels {
   /** The level of the formats and messages that release 0.4.0 cannot read or safely ignore. */
   public static final int FIFTH = 5;
 
-  /** The levels that this release can run at. */
-  public static final VersionRange SUPPORTED = new VersionRange(BASELINE, FIFTH);
+  /**
+   * The levels that this release can run at. It refuses the frames of a peer that runs at a lower
+   * one, and raises a lower stored one after a full stop.
+   */
+  public static final VersionRange SUPPORTED = new VersionRange(FOURTH, FIFTH);
 
   private FeatureLevels() {}
 }

@@ -3,15 +3,26 @@ package io.freshpipe.core.control;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.io.IOException;
+import java.util.function.UnaryOperator;
 
-/** Gives a stopped node the catalog with which it first starts after an upgrade to 0.3.0. */
+/** Gives a stopped node the catalog of an earlier release. */
 public final class UnmigratedMetadata {
   private UnmigratedMetadata() {}
 
   /** Keeps the version, so the node has this catalog until the cluster commits another. */
   public static void removeLegacyOrders(FileStore files) throws IOException {
+    rewriteMetadata(
+        files,
+        MetadataCache.readFile(files).featureLevel(),
+        catalog ->
+            catalog.withStreams(
+                catalog.streams().stream().map(stream -> stream.withLegacyOrder(null)).toList()));
+  }
+
+  /** Keeps the version. */
+  public static void rewriteMetadata(
+      FileStore files, int featureLevel, UnaryOperator<Catalog> catalogChange) throws IOException {
     ClusterMetadata metadata = MetadataCache.readFile(files);
-    Catalog catalog = metadata.catalog();
     MetadataCache.writeFile(
         files,
         new ClusterMetadata(
@@ -20,11 +31,10 @@ public final class UnmigratedMetadata {
             metadata.nodes(),
             metadata.metadataPlacement(),
             metadata.partitions(),
-            catalog.withStreams(
-                catalog.streams().stream().map(stream -> stream.withLegacyOrder(null)).toList()),
+            catalogChange.apply(metadata.catalog()),
             metadata.replayedEventCounts(),
             metadata.recentCommands(),
-            metadata.featureLevel(),
+            featureLevel,
             metadata.history(),
             metadata.recordedStarts(),
             metadata.secondLevelTimeMillis(),

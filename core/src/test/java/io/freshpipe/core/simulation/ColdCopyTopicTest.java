@@ -7,13 +7,12 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlPlane;
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.core.topic.RestoredTopicHold;
 import io.freshpipe.protocol.catalog.LaterChanges;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -103,25 +102,28 @@ class ColdCopyTopicTest {
   }
 
   @Test
-  void finalizationAfterAnEarlierRestoreHoldsNoTopic() throws IOException {
-    try (DirectedCluster upgraded =
-        new DirectedCluster(
-            SimulatedCluster.createAtFeatureLevel(
-                new SplittableRandom(1),
-                SimulatedCluster.Shape.SINGLE_PARTITION,
-                FeatureLevels.FOURTH - 1))) {
+  void upgradeAfterARestoreAtTheThirdLevelHoldsNoTopic() throws IOException {
+    try (DirectedCluster upgraded = new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION)) {
       upgraded.applyPipeline(1, PIPELINE);
       upgraded.timeline.runFor(2 * SECOND);
       upgraded.cluster.getMachines().forEach(SimulatedMachine::killProcess);
       for (SimulatedMachine machine : upgraded.cluster.getMachines()) {
         ControlPlane.markRestored(
             machine.getDisk().getFiles(), Instant.ofEpochMilli(upgraded.timeline.getWallMillis()));
-        machine.setNextRelease(true);
+
         machine.startProcess();
       }
       upgraded.timeline.runFor(10 * SECOND);
-      assertThat(upgraded.runCommand(1, new AdminCommand.FinalizeUpgrade()).status())
-          .isEqualTo(AdminResult.Status.OK);
+      // Such a restore suspended no horizon and held no topic.
+      ThirdLevelData.restartCluster(
+          upgraded,
+          catalog ->
+              catalog
+                  .withLaterChanges(Map.of())
+                  .withStreams(
+                      catalog.streams().stream()
+                          .map(stream -> stream.withRetentionSuspension(null))
+                          .toList()));
       upgraded.timeline.runFor(5 * SECOND);
 
       upgraded.applyPipeline(

@@ -15,11 +15,11 @@ import io.freshpipe.core.control.AdminResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Times that the metadata stored while all clocks were a day ahead, after their correction. */
@@ -59,15 +59,16 @@ class CorrectedClocksTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3", "4"})
-  void promotionThatLosesValuesIsRefused(int featureLevel) {
-    // Only a stream from feature level 4 records that its horizon was lowered.
-    nodes.close();
-    nodes =
-        new DirectedCluster(
-            SimulatedCluster.createAtFeatureLevel(
-                new SplittableRandom(1), SimulatedCluster.Shape.SINGLE_PARTITION, featureLevel));
-    runWithFastClocks(() -> nodes.applyPipeline(1, STREAM));
+  @ValueSource(booleans = {false, true})
+  void promotionThatLosesValuesIsRefused(boolean isFromThirdLevel) {
+    runWithFastClocks(
+        () -> {
+          nodes.applyPipeline(1, STREAM);
+          // Only a stream from feature level 4 on records that its horizon was lowered.
+          if (isFromThirdLevel) {
+            ThirdLevelData.restartCluster(nodes);
+          }
+        });
     nodes.timeline.runFor(5 * SECOND);
     applyView(1, "status");
     writeEvent("open", 5000 - 3_600_000);

@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.AdminResult;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,18 +32,14 @@ class EmptyAddedKeyTest {
   private long eventTime;
   private SimulatedClient client;
 
-  private void addKeysAndWriteEvent(int featureLevel) {
-    test =
-        new DirectedCluster(
-            SimulatedCluster.createAtFeatureLevel(
-                new SplittableRandom(1), SimulatedCluster.Shape.SINGLE_PARTITION, featureLevel));
+  @BeforeEach
+  void addKeys() {
+    test = new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION);
     fixture = new RekeyFixture(test, 10);
     test.applyPipeline(1, NEW_KEYS);
     test.waitUntilReady("accounts", 1);
     client = test.connectClient();
     eventTime = test.timeline.getWallMillis() - 1000;
-    assertThat(writeEvent("e").isAcknowledged()).isTrue();
-    assertThat(readFeature("event_count")).isEqualTo(1L);
   }
 
   @AfterEach
@@ -53,32 +47,24 @@ class EmptyAddedKeyTest {
     fixture.close();
   }
 
-  /** Release 0.3.0 omits an event from exports and rekeys if its first non-null key is empty. */
   @Test
-  void firstNonNullKeyIsNotEmpty() {
-    addKeysAndWriteEvent(3);
-    assertThat(readFeature("last_ip")).isNull();
-  }
+  void emptyValueStaysEmpty() {
+    assertThat(writeEvent("e").isAcknowledged()).isTrue();
 
-  @Test
-  void emptyValueStaysEmptyAtTheNewestFeatureLevel() {
-    addKeysAndWriteEvent(4);
+    assertThat(readFeature("event_count")).isEqualTo(1L);
     assertThat(readFeature("last_ip")).isEqualTo("");
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 200})
   void resendAcrossTheUpgradeIsNoConflict(int delaySeconds) {
-    addKeysAndWriteEvent(3);
+    // Feature level 3 stored null for the empty key.
+    test.writeEvents(
+        client,
+        "payments",
+        List.of(Map.of("event_id", "e", "event_time", eventTime, "account", "a")));
     test.timeline.runFor(delaySeconds * Timeline.SECOND);
-    for (SimulatedMachine machine : test.cluster.getMachines()) {
-      machine.killProcess();
-      machine.setNextRelease(true);
-      machine.startProcess();
-    }
-    test.timeline.runFor(10 * Timeline.SECOND);
-    assertThat(test.runCommand(1, new AdminCommand.FinalizeUpgrade()).status())
-        .isEqualTo(AdminResult.Status.OK);
+    ThirdLevelData.restartCluster(test);
     test.timeline.runFor(Timeline.SECOND);
     client = test.connectClient();
 

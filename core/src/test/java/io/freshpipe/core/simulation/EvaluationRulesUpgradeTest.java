@@ -7,14 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.partition.LogTuning;
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -48,7 +44,8 @@ class EvaluationRulesUpgradeTest {
 
   @Test
   void newViewsHaveTheRulesWithoutARegrouping() {
-    startCluster(FeatureLevels.FOURTH, 0);
+    startCluster(0);
+    writeScores();
 
     assertThat(readValues("scores")).containsEntry("value", 2.0);
     nodes.timeline.runFor(10 * SECOND);
@@ -58,19 +55,11 @@ class EvaluationRulesUpgradeTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
-  void finalizationReplacesTheAffectedGroupsWhileTheyServe(int indexNodeCount) {
-    startCluster(FeatureLevels.FOURTH - 1, indexNodeCount);
-    for (SimulatedMachine machine : nodes.cluster.getMachines()) {
-      machine.killProcess();
-      machine.setNextRelease(true);
-      machine.startProcess();
-      nodes.timeline.runFor(5 * SECOND);
-    }
-    assertThat(getCatalog().evaluationRules()).isNull();
-    assertThat(readValues("scores")).containsEntry("value", 0.0);
+  void groupsOfTheThirdLevelAreReplacedWhileTheyServe(int indexNodeCount) {
+    startCluster(indexNodeCount);
+    ThirdLevelData.restartCluster(nodes);
+    writeScores();
 
-    assertThat(nodes.runCommand(1, new AdminCommand.FinalizeUpgrade()).status())
-        .isEqualTo(AdminResult.Status.OK);
     for (int i = 0; i < 1000; i++) {
       assertThat(readValues("scores").get("value")).isIn(0.0, 2.0);
       assertThat(readValues("hours")).containsEntry("value", 9L);
@@ -83,15 +72,16 @@ class EvaluationRulesUpgradeTest {
     assertThat(getCatalog().getEvaluationRules().findTimeZones(5)).isNotNull();
   }
 
-  private void startCluster(int featureLevel, int indexNodeCount) {
+  private void startCluster(int indexNodeCount) {
     var shape =
         new SimulatedCluster.Shape(
             3, indexNodeCount, 1, MILLISECOND, 1L << 30, 1L << 30, 60_000, LogTuning.DEFAULT);
-    nodes =
-        new DirectedCluster(
-            SimulatedCluster.createAtFeatureLevel(new SplittableRandom(1), shape, featureLevel));
+    nodes = new DirectedCluster(shape);
     nodes.applyPipeline(1, PIPELINE);
     List.of("scores", "hours", "amounts").forEach(view -> nodes.waitUntilReady(view, 1));
+  }
+
+  private void writeScores() {
     client = nodes.connectClient();
     long nowMillis = nodes.timeline.getWallMillis();
     nodes.writeEvents(

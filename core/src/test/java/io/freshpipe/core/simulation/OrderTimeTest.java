@@ -10,7 +10,6 @@ import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
-import io.freshpipe.core.runtime.FeatureLevels;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -41,29 +40,23 @@ class OrderTimeTest {
   private final List<AcceptedEvent> acceptedEvents = new ArrayList<>();
   private final Map<String, Long> capsByKey = new HashMap<>();
   private SimulatedClient client;
-  private long capMarginMillis;
 
   private record PlannedEvent(String key, long leadMillis) {}
 
   private record AcceptedEvent(String key, long step, long orderTime) {}
 
-  private void startCluster(int featureLevel, LogTuning tuning) {
+  private void startCluster(LogTuning tuning) {
     var shape =
         new SimulatedCluster.Shape(3, 0, 1, MILLISECOND, 1L << 30, 1L << 30, 60_000, tuning);
-    nodes =
-        new DirectedCluster(
-            SimulatedCluster.createAtFeatureLevel(new SplittableRandom(1), shape, featureLevel));
-    // The rows of release 0.3.0 order a future-dated event before all others of its order time.
-    capMarginMillis = featureLevel < FeatureLevels.FOURTH ? 1 : 0;
+    nodes = new DirectedCluster(shape);
     nodes.applyPipeline(1, PIPELINE.formatted(1));
     nodes.waitUntilReady("account", 1);
     client = nodes.connectClient();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {FeatureLevels.FOURTH - 1, FeatureLevels.FOURTH})
-  void rowsRestartsAndRebuildsFollowTheAcknowledgedLogAppendTimes(int featureLevel) {
-    startCluster(featureLevel, LogTuning.DEFAULT);
+  @Test
+  void rowsRestartsAndRebuildsFollowTheAcknowledgedLogAppendTimes() {
+    startCluster(LogTuning.DEFAULT);
     writeTies();
     SplittableRandom random = new SplittableRandom(1);
     for (int write = 0; write < 300; write++) {
@@ -90,7 +83,7 @@ class OrderTimeTest {
 
   @Test
   void newLeaderKeepsEachKeysCap() {
-    startCluster(FeatureLevels.FOURTH, LogTuning.DEFAULT);
+    startCluster(LogTuning.DEFAULT);
     writeEvents(List.of(new PlannedEvent("routed", 0)));
     writeEvents(List.of(new PlannedEvent("fast", 95)));
     long startMillis = nodes.timeline.getWallMillis();
@@ -106,7 +99,7 @@ class OrderTimeTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 25, 50, 75})
   void newLeaderOrdersAFutureDatedEventJustAfterASeal(long phaseMillis) {
-    startCluster(FeatureLevels.FOURTH, new LogTuning(1, SECOND, 1));
+    startCluster(new LogTuning(1, SECOND, 1));
     writeEvents(List.of(new PlannedEvent("routed", 0)));
     nodes.timeline.runFor(phaseMillis * MILLISECOND);
     // Each replica seals at least once in this time.
@@ -202,7 +195,7 @@ class OrderTimeTest {
       boolean isFutureDated = eventTime >= logAppendTime + 100;
       long orderTime =
           isFutureDated ? Math.max(logAppendTime, capsByKey.getOrDefault(key, 0L)) : eventTime;
-      capsByKey.merge(key, orderTime + (isFutureDated ? 0 : capMarginMillis), Math::max);
+      capsByKey.merge(key, orderTime, Math::max);
       acceptedEvents.add(new AcceptedEvent(key, acceptedEvents.size(), orderTime));
     }
   }

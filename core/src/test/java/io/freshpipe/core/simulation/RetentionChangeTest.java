@@ -12,6 +12,10 @@ import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ExpiredRecords;
+import io.freshpipe.protocol.catalog.FeatureGroup;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.scan.EventSelection;
@@ -19,7 +23,6 @@ import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -51,15 +54,8 @@ class RetentionChangeTest {
     test.close();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void longerRetentionKeepsCurrentEventsButRevivesNoExpiredOne(int featureLevel) {
-    test.close();
-    test =
-        new DirectedCluster(
-            SimulatedCluster.createAtFeatureLevel(new SplittableRandom(1), SHAPE, featureLevel));
-    boolean acceptsEarlierEvents = featureLevel == 4;
-    long expectedCount = acceptsEarlierEvents ? 3 : 2;
+  @Test
+  void longerRetentionKeepsCurrentEventsButRevivesNoExpiredOne() {
     applyVersion("20s", 1, COUNT.formatted("10s"));
     long expiredTime = test.timeline.getWallMillis();
     assertThat(tryWriteEvent(expiredTime)).isTrue();
@@ -72,14 +68,14 @@ class RetentionChangeTest {
     test.timeline.runFor(60 * SECOND);
 
     assertThat(listMinEventTimes()).isEqualTo(minTimes);
-    assertThat(tryWriteEvent(expiredTime + 1000)).isEqualTo(acceptsEarlierEvents);
+    assertThat(tryWriteEvent(expiredTime + 1000)).isTrue();
     assertThat(tryWriteEvent(test.timeline.getWallMillis() - 70_000)).isTrue();
     // The first event is still in the files.
     applyVersion("10m", 3, COUNT.formatted("10m"));
-    assertThat(readTotal(3)).isEqualTo(expectedCount);
+    assertThat(readTotal(3)).isEqualTo(3L);
     test.timeline.runFor(200 * SECOND);
     applyVersion("10m", 4, COUNT.formatted("9m"));
-    assertThat(readTotal(4)).isEqualTo(expectedCount);
+    assertThat(readTotal(4)).isEqualTo(3L);
   }
 
   @Test
@@ -104,12 +100,8 @@ class RetentionChangeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void repeatedApplyEndsALimitBesideALongerWindow(int featureLevel) {
-    test.close();
-    test =
-        new DirectedCluster(
-            SimulatedCluster.createAtFeatureLevel(new SplittableRandom(1), SHAPE, featureLevel));
+  @ValueSource(booleans = {false, true})
+  void repeatedApplyEndsALimitBesideALongerWindow(boolean isFromThirdLevel) {
     applyVersion("20s", 1, COUNT.formatted("10s"));
     long expiredTime = test.timeline.getWallMillis();
     assertThat(tryWriteEvent(expiredTime)).isTrue();
@@ -118,8 +110,8 @@ class RetentionChangeTest {
     assertThat(tryWriteEvent(test.timeline.getWallMillis())).isTrue();
     applyVersion("1h", 3, COUNT.formatted("1h"));
     test.runCommand(1, new AdminCommand.Drop("totals", 2));
-    if (featureLevel == 3) {
-      upgradeCluster();
+    if (isFromThirdLevel) {
+      ThirdLevelData.restartCluster(test, RetentionChangeTest::replaceExpiredRecords);
     }
     for (int second = 0; second < 200; second++) {
       assertThat(readTotal(3)).isEqualTo(1L);
@@ -363,15 +355,45 @@ class RetentionChangeTest {
         .isEqualTo(3_600_000L);
   }
 
-  private void upgradeCluster() {
-    for (SimulatedMachine machine : test.cluster.getMachines()) {
-      machine.killProcess();
-      machine.setNextRelease(true);
-      machine.startProcess();
-    }
-    test.timeline.runFor(10 * SECOND);
-    assertThat(test.runCommand(1, new AdminCommand.FinalizeUpgrade()).status())
-        .isEqualTo(AdminResult.Status.OK);
+  /** Feature level 3 limited a window's history by a minimum event time. */
+  private static Catalog replaceExpiredRecords(Catalog catalog) {
+    return catalog
+        .withGroups(
+            catalog.groups().stream()
+                .map(
+                    group ->
+                        new FeatureGroup(
+                            replaceExpiredRecords(group.definition()),
+                            group.state(),
+                            group.active(),
+                            group.maxReplayRate(),
+                            group.unusedSinceMillis()))
+                .toList())
+        .withViews(
+            catalog.views().stream()
+                .map(
+                    view ->
+                        new ViewEntry(
+                            replaceExpiredRecords(view.definition()),
+                            view.state(),
+                            view.active(),
+                            view.maxReplayRate(),
+                            view.failure(),
+                            view.locations()))
+                .toList());
+  }
+
+  private static ViewDefinition replaceExpiredRecords(ViewDefinition view) {
+    return view.withFeatures(
+        view.features().stream()
+            .map(
+                feature ->
+                    feature.withHistoryLimits(
+                        Math.max(
+                            feature.minEventTime(), feature.getExpiredRecords().computeEndTime()),
+                        ExpiredRecords.NONE))
+            .toList(),
+        view.derived());
   }
 
   private void applyVersion(String retention, int version, String features) {

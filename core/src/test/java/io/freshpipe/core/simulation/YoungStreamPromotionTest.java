@@ -13,7 +13,6 @@ import io.freshpipe.core.partition.LogTuning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,27 +35,32 @@ class YoungStreamPromotionTest {
 
   @ParameterizedTest
   @CsvSource({
-    "3, payments, 3600, false, OK",
-    "3, refunds, 5, false, OK",
-    "3, payments, 5, false, CONFLICT",
-    "3, payments, 3600, true, OK",
-    "3, payments, 5, true, CONFLICT",
-    "4, payments, 3600, false, OK",
-    "4, refunds, 5, false, OK",
-    "4, payments, 5, false, CONFLICT",
-    "4, payments, 3600, true, OK",
-    "4, payments, 5, true, CONFLICT",
+    "true, payments, 3600, false, OK",
+    "true, refunds, 5, false, OK",
+    "true, payments, 5, false, CONFLICT",
+    "true, payments, 3600, true, OK",
+    "true, payments, 5, true, CONFLICT",
+    "false, payments, 3600, false, OK",
+    "false, refunds, 5, false, OK",
+    "false, payments, 5, false, CONFLICT",
+    "false, payments, 3600, true, OK",
+    "false, payments, 5, true, CONFLICT",
   })
   void promotionRequiresForceOnlyIfAnEventHasExpired(
-      int featureLevel, String stream, long remainingSeconds, boolean isReloaded, Status expected) {
+      boolean isFromThirdLevel,
+      String stream,
+      long remainingSeconds,
+      boolean isReloaded,
+      Status expected) {
     SimulatedCluster.Shape shape =
         new SimulatedCluster.Shape(
             3, 0, 2, Timeline.MILLISECOND, 1L << 30, 1L << 30, 3_600_000, LogTuning.DEFAULT);
-    try (DirectedCluster test =
-        new DirectedCluster(
-            SimulatedCluster.createAtFeatureLevel(new SplittableRandom(1), shape, featureLevel))) {
+    try (DirectedCluster test = new DirectedCluster(shape)) {
       test.applyPipeline(1, PIPELINE.formatted(1, "note"));
       test.waitUntilReady("cards", 1);
+      if (isFromThirdLevel) {
+        ThirdLevelData.restartCluster(test);
+      }
       long eventTime = test.timeline.getWallMillis() - RETENTION_MILLIS + remainingSeconds * 1000;
       Map<String, ?> event =
           Map.of("event_id", "a", "event_time", eventTime, "card", "c", "note", "n");
