@@ -163,7 +163,7 @@ public final class IndexCopy implements ReadSource, ErasedRowSource {
         reason == null,
         reason,
         index.getMark().watermark().computeAgeMillis(nowNanos),
-        reads.findSlowestStage(nowNanos),
+        findSlowestStage(nowNanos),
         0,
         0,
         0,

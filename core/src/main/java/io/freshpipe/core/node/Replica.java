@@ -504,7 +504,7 @@ final class Replica implements PartitionLog.Downstream {
         reason == null,
         reason == null ? findWarning() : reason,
         watermark.computeAgeMillis(nowNanos),
-        watermark.equals(log.getMark().watermark()) ? Stage.LOG : reads.findSlowestStage(nowNanos),
+        watermark.equals(log.getMark().watermark()) ? Stage.LOG : stages.findSlowestStage(nowNanos),
         log.getHistory().getDiskBytes(),
         watermark.offset(),
         readRate.measureRatePerSecond(nowNanos),

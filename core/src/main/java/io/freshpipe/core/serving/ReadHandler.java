@@ -2,7 +2,6 @@ package io.freshpipe.core.serving;
 
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
-import io.freshpipe.protocol.message.Stage;
 import java.util.function.Consumer;
 
 /** Answers the reads of one {@link ReadSource}, and holds those that must wait for it. */
@@ -13,7 +12,4 @@ public interface ReadHandler {
   void answerWaitingReads(long nowNanos);
 
   void failAll();
-
-  /** Returns the stage that adds most to the index's bound. */
-  Stage findSlowestStage(long nowNanos);
 }

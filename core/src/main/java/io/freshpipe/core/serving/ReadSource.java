@@ -2,6 +2,7 @@ package io.freshpipe.core.serving;
 
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.Stage;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,19 @@ public interface ReadSource {
 
   /** Returns why the log takes no part in the partition, or null. */
   @Nullable String getBlockedReason();
+
+  /** Returns the stage that adds most to the index's bound. */
+  default Stage findSlowestStage(long nowNanos) {
+    long logProofNanos = getLogWatermark().proofNanos();
+    long processorProofNanos = getProcessorWatermark().proofNanos();
+    long processorDelayNanos = logProofNanos - processorProofNanos;
+    long indexDelayNanos = processorProofNanos - index().getMark().watermark().proofNanos();
+    if (logProofNanos == Watermark.NO_PROOF
+        || nowNanos - logProofNanos >= Math.max(processorDelayNanos, indexDelayNanos)) {
+      return Stage.LOG;
+    }
+    return processorDelayNanos >= indexDelayNanos ? Stage.PROCESSOR : Stage.INDEX;
+  }
 
   /** Returns one watermark for each {@link Stage}, in order. */
   default List<Response.StageWatermark> describeWatermarks(long nowNanos) {

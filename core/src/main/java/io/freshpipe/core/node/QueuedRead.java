@@ -1,0 +1,50 @@
+package io.freshpipe.core.node;
+
+import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.serving.ErasedKeyRows;
+import io.freshpipe.protocol.message.Request.Read;
+import io.freshpipe.protocol.message.Response;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A read that has no response yet. Instances are compared by identity. */
+final class QueuedRead {
+  final Read request;
+  final Consumer<Response> reply;
+
+  /** The answer needs a proof instant after this. */
+  final long minProofNanos;
+
+  /** The end of the wait for the index. */
+  final long deadlineNanos;
+
+  final ClockCheck clockCheck;
+
+  /** Where the read is answered, or null for the index's watermark. */
+  final @Nullable Watermark position;
+
+  /** Whether an evaluation has exceeded the size of a small answer. */
+  boolean isLarge;
+
+  /** Replaces the index's rows if the key or its group is erased. */
+  @Nullable ErasedKeyRows erasedRows;
+
+  QueuedRead(
+      Read request,
+      Consumer<Response> reply,
+      long minProofNanos,
+      long deadlineNanos,
+      ClockCheck clockCheck,
+      @Nullable Watermark position) {
+    this.request = request;
+    this.reply = reply;
+    this.minProofNanos = minProofNanos;
+    this.deadlineNanos = deadlineNanos;
+    this.clockCheck = clockCheck;
+    this.position = position;
+  }
+
+  boolean isSatisfiedBy(Watermark watermark) {
+    return watermark.proofNanos() > minProofNanos && watermark.offset() >= request.minOffset();
+  }
+}

@@ -1,0 +1,25 @@
+package io.freshpipe.core.node;
+
+import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.rowstore.RowStore;
+import io.freshpipe.core.serving.ReadPlan;
+import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.ReadArguments;
+import io.freshpipe.protocol.message.Response;
+
+/** The result of {@link ReadChecker} or {@link ReadEvaluator} for one attempt at a read. */
+sealed interface ReadOutcome {
+  ReadOutcome WAIT = new Wait();
+
+  /** The read must be tried again later. */
+  record Wait() implements ReadOutcome {}
+
+  record Refusal(ErrorCode code, String message) implements ReadOutcome {}
+
+  /** Every check has passed, so {@code groups} may be evaluated at {@code watermark}. */
+  @SuppressWarnings("ArrayRecordComponent") // The array is handed over, not copied or compared.
+  record Rows(ReadPlan plan, ReadArguments arguments, RowStore[] groups, Watermark watermark)
+      implements ReadOutcome {}
+
+  record Answer(Response.Context response) implements ReadOutcome {}
+}
