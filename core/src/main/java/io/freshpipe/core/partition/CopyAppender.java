@@ -6,12 +6,10 @@ import io.freshpipe.core.erasure.ErasedFields;
 import io.freshpipe.core.erasure.ErasedIdSelector;
 import io.freshpipe.core.erasure.MaskedAliases;
 import io.freshpipe.core.erasure.RecordEraser;
-import io.freshpipe.core.history.StoredCopy;
 import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
-import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordKind;
 import io.freshpipe.protocol.record.RecordOrigin;
@@ -20,17 +18,13 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Appends one write of a rekey's copies. A copy is a duplicate only by its event time, since its
- * first key has already applied the resend window. A live event's copy is live, and has an earlier
- * log append time than its entry, which gives it the original's order time and resend window. From
- * feature level 4, so has the copy of an alias that starts a resend window.
- *
- * <p>An alias can arrive before its event, from another key or after a failed write, so it never
- * makes an event a duplicate.
+ * Appends one write of a rekey's copies. A live event's copy is live, and has an earlier log append
+ * time than its entry, which gives it the original's order time and resend window. So has the copy
+ * of an alias that starts a resend window.
  */
 final class CopyAppender {
   private final PendingWrite write;
-  private final RecentIds recentIds;
+  private final Deduplicator deduplicator;
   private final OpenEntry entry;
   private final RecordEraser eraser;
   private final RecordEraser batchEraser;
@@ -45,38 +39,37 @@ final class CopyAppender {
     Erasures erasures = host.getCatalog().getErasures();
     batchEraser = RecordEraser.forCollectedBatch(host.getCatalog());
     maskedAliases = new MaskedAliases(erasures, host.getPartitionCount());
-    recentIds = Objects.requireNonNull(log.getRecentIds());
     write.resetCursor(record);
     write.maxPlausibleTime = OrderCaps.findMaxPlausibleTime(record, host.getClusterClock());
     entry = new OpenEntry(log, host, orderCaps, true, write.getByteCount(), List.of(write));
+    deduplicator = new Deduplicator(write, Objects.requireNonNull(log.getRecentIds()), host.getCatalog(), entry.logAppendTime);
   }
 
   void appendCopies(WriteDeque commitQueue) {
     write.resetCursor(record);
-    RecentIds.Identities identities = recentIds.hashRecords(record, write.recordCount, true);
-    write.resetCursor(record);
     for (int i = 0; record.next(); i++) {
-      recentIds.selectIdentity(identities, i);
+      deduplicator.selectNextRecord();
       RecordOrigin origin = write.request.origins().get(i);
       FieldValues fields = eraser.eraseLogRecord(record, origin.logAppendTime());
       if (hasExpired(origin)) {
-        write.duplicates.addErasedRecord(i);
+        deduplicator.reportSuppressedRecord();
       } else if (fields != null) {
         FieldValues storedFields =
             fields instanceof ErasedFields
                 ? Objects.requireNonNull(batchEraser.eraseLogRecord(record, origin.logAppendTime()))
                 : fields;
-        appendCopy(i, eraser.encodeRecord(record, storedFields), origin, /* isErased= */ false);
+        appendCopy(eraser.encodeRecord(record, storedFields), origin, /* isErased= */ false);
       } else if (!mayHaveUncoveredResend(origin)) {
-        write.duplicates.addErasedRecord(i);
+        deduplicator.reportSuppressedRecord();
       } else if (origin.kind().isAlias()) {
-        appendMaskedAlias(i, origin);
+        appendMaskedAlias(origin);
       } else {
         // Like the erased key's other records, it detects resends until a batch takes its event id.
         // No batch starts during a rekey.
-        appendCopy(i, record, origin, /* isErased= */ true);
+        appendCopy(record, origin, /* isErased= */ true);
       }
     }
+    deduplicator.finishWrite();
     entry.addWrite(write);
     entry.close(commitQueue);
   }
@@ -107,24 +100,21 @@ final class CopyAppender {
             .anyMatch(erasure -> erasure.timeMillis() < maxResendTime);
   }
 
-  private void appendCopy(int index, RecordCursor copy, RecordOrigin origin, boolean isErased) {
-    StoredCopy recentCopy =
-        recentIds.findCopy(record, false, entry.logAppendTime, eraser.catalog());
-    StoredCopy stored = write.duplicates.selectCopy(index, recentCopy);
-    if (!origin.kind().isAlias() && (stored == null || !stored.hasEvent())) {
-      addEvent(copy, origin, isErased);
-      return;
-    }
-    write.duplicates.checkRecord(index, recentCopy, entry.logAppendTime, write.request, false);
-    if (origin.kind().isAlias() && (stored == null || !stored.hasExactLiveCopy())) {
-      addAlias(copy, origin);
+  private void appendCopy(RecordCursor copy, RecordOrigin origin, boolean isErased) {
+    switch (deduplicator.classifyCopy(record, origin.kind())) {
+      case NEW -> addEvent(copy, origin, isErased);
+      case RETIMED_RESEND -> {
+        deduplicator.reportDuplicate(entry.getNextOffset());
+        addAlias(copy, origin);
+      }
+      case EXACT_RESEND -> deduplicator.reportDuplicate(entry.getNextOffset());
     }
   }
 
   /** A retry's alias gets its entry's log append time, which the erasure does not cover. */
-  private void appendMaskedAlias(int index, RecordOrigin origin) {
+  private void appendMaskedAlias(RecordOrigin origin) {
     RecordCursor masked = Objects.requireNonNull(maskedAliases.maskRecord(record));
-    recentIds.selectIdentity(masked);
+    deduplicator.selectStoredForm(masked);
     addAlias(
         masked,
         new RecordOrigin(
@@ -132,7 +122,7 @@ final class CopyAppender {
             false,
             origin.logAppendTime(),
             origin.orderCap()));
-    write.duplicates.addErasedRecord(index);
+    deduplicator.reportSuppressedRecord();
   }
 
   private void addAlias(RecordCursor copy, RecordOrigin origin) {
@@ -140,7 +130,7 @@ final class CopyAppender {
     if (allowsAllLags && !kind.matchesOnlyItsTime()) {
       addLaggedAlias(copy, origin);
     } else if (kind.matchesOnlyItsTime() || origin.logAppendTime() > computeMaxExpiredTime()) {
-      recentIds.addAlias(record.getTimeMillis(), entry.logAppendTime, kind);
+      deduplicator.addCopiedAlias(record.getTimeMillis(), entry.logAppendTime, kind);
       entry.addAlias(copy, kind);
     }
   }
@@ -148,7 +138,7 @@ final class CopyAppender {
   /** Adds an alias whose resend window ends with that of its original. */
   private void addLaggedAlias(RecordCursor copy, RecordOrigin origin) {
     long logAppendTime = Math.clamp(roundLogAppendTime(origin), 1, entry.logAppendTime);
-    recentIds.addAlias(record.getTimeMillis(), logAppendTime, entry.logAppendTime, origin.kind());
+    deduplicator.addCopiedAlias(record.getTimeMillis(), logAppendTime, origin.kind());
     entry.addAlias(copy, origin.kind(), logAppendTime);
   }
 
@@ -161,14 +151,7 @@ final class CopyAppender {
         isBackfill && !isErased
             ? entry.logAppendTime
             : selectLogAppendTime(origin, isErased, leadMillis);
-    recentIds.selectOffset(entry.getNextOffset(), logAppendTime == entry.logAppendTime);
-    if (!isBackfill && logAppendTime < entry.logAppendTime) {
-      recentIds.addLaggedRecord(
-          record.getTimeMillis(), logAppendTime, entry.logAppendTime, RecordKind.EVENT);
-    } else {
-      recentIds.addRecord(
-          record.getTimeMillis(), !isBackfill, entry.logAppendTime, RecordBatch.NO_BATCH_ID);
-    }
+    deduplicator.addCopiedEvent(record.getTimeMillis(), entry.getNextOffset(), isBackfill, logAppendTime);
     entry.addCopy(copy, isBackfill, logAppendTime, leadMillis);
   }
 

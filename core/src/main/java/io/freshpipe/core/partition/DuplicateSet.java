@@ -32,46 +32,25 @@ final class DuplicateSet {
         : StoredCopy.selectClosest(historyCopies.get(recordIndex), recentCopy);
   }
 
-  /** Returns the stored copy of the next record, which arrives at {@code nowMillis}, or null. */
-  @Nullable StoredCopy checkRecord(
-      int recordIndex,
-      @Nullable StoredCopy recentCopy,
-      long nowMillis,
-      Write request,
-      boolean hasSurrogate) {
-    StoredCopy copy = selectCopy(recordIndex, recentCopy);
-    if (copy != null && hasSurrogate) {
-      // The copy has the key or the surrogate, so a difference of the fields means nothing.
-      copy =
-          new StoredCopy(
-              false,
-              copy.maxLogAppendTime(),
-              copy.hasExactLiveCopy(),
-              copy.batchId(),
-              copy.hasEvent(),
-              copy.isInResendWindow(),
-              copy.event(),
-              copy.minTime());
-    }
-    if (copy != null) {
-      long ageMillis =
-          copy.maxLogAppendTime() == RecordTimes.UNKNOWN_LOG_APPEND_TIME
-              ? Long.MAX_VALUE
-              : Math.max(0, nowMillis - copy.maxLogAppendTime());
-      int batchId = request.batchId();
-      if (batchId != RecordBatch.NO_BATCH_ID && copy.batchId() != RecordBatch.NO_BATCH_ID) {
-        // The client takes a copy that is no older than its batch for its own.
-        if (request.backfill()) {
-          ageMillis = copy.batchId() == batchId ? 0 : Long.MAX_VALUE;
-        } else if (copy.batchId() != RecordBatch.computeBatchTag(batchId)) {
-          // Tags can collide, so the age decides between equal ones.
-          ageMillis = Long.MAX_VALUE;
-        }
+  /** Adds a record that arrives at {@code nowMillis}, and duplicates {@code copy}. */
+  void addDuplicate(
+      int recordIndex, StoredCopy copy, boolean isConflict, long nowMillis, Write request) {
+    long ageMillis =
+        copy.maxLogAppendTime() == RecordTimes.UNKNOWN_LOG_APPEND_TIME
+            ? Long.MAX_VALUE
+            : Math.max(0, nowMillis - copy.maxLogAppendTime());
+    int batchId = request.batchId();
+    if (batchId != RecordBatch.NO_BATCH_ID && copy.batchId() != RecordBatch.NO_BATCH_ID) {
+      // The client takes a copy that is no older than its batch for its own.
+      if (request.backfill()) {
+        ageMillis = copy.batchId() == batchId ? 0 : Long.MAX_VALUE;
+      } else if (copy.batchId() != RecordBatch.computeBatchTag(batchId)) {
+        // Tags can collide, so the age decides between equal ones.
+        ageMillis = Long.MAX_VALUE;
       }
-      indexes.set(recordIndex);
-      details.add(new Response.Duplicate(copy.isConflict(), ageMillis, copy.event()));
     }
-    return copy;
+    indexes.set(recordIndex);
+    details.add(new Response.Duplicate(isConflict, ageMillis, copy.event()));
   }
 
   void addErasedRecord(int recordIndex) {

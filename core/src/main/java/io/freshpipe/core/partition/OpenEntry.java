@@ -17,6 +17,7 @@ import java.util.TreeMap;
 /** The records of an entry that is not yet in the log. It lasts for one step of the event loop. */
 final class OpenEntry {
 
+  final long clusterTime;
   final long logAppendTime;
   private final PartitionLog log;
   private final OrderCaps orderCaps;
@@ -48,10 +49,11 @@ final class OpenEntry {
       maxPlausibleTime = Math.max(maxPlausibleTime, write.maxPlausibleTime);
     }
 
+    clusterTime = host.getClusterClock().getTimeMillis();
     // A plausible event time can show that cluster time lags, by at most its uncertainty.
     logAppendTime =
         Math.max(
-            Math.max(log.getLastLogAppendTime(), host.getClusterClock().getTimeMillis()),
+            Math.max(log.getLastLogAppendTime(), clusterTime),
             maxPlausibleTime + 1 - MAX_ORDER_LEAD_MILLIS);
     orderCaps.startEntry(log, logAppendTime, host.getFeatureLevel());
     // Later heartbeats prove nothing until this entry commits.

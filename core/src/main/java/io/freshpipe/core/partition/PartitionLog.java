@@ -412,6 +412,16 @@ public final class PartitionLog implements RaftListener {
     if (batch == null) {
       return;
     }
+    if (batch.getLastOffset() != lastOffset || batch.firstOffset() <= mark.getOffset()) {
+      throw new IllegalStateException(
+          "partition %d: the discarded offsets %d to %d must end at the last offset %d, and follow the published offset %d"
+              .formatted(
+                  group.getGroupId(),
+                  batch.firstOffset(),
+                  batch.getLastOffset(),
+                  lastOffset,
+                  mark.getOffset()));
+    }
     lastOffset = batch.firstOffset() - 1;
     lastBatchIndex = 0;
     recentIds.discardBatch(batch);

@@ -43,6 +43,9 @@ final class RecentIds {
   /** A slot of 24 bytes at a load of one half. A steady stream's mean load is higher. */
   static final long BYTES_PER_ID = 48;
 
+  /** The number of records whose cache misses overlap. */
+  static final int PREFETCH_COUNT = 32;
+
   /** Bounds the probe sequence of an id's rows or retry aliases. A whole second takes 50 probes. */
   private static final int TIME_BUCKET_MILLIS = 20;
 
@@ -52,7 +55,7 @@ final class RecentIds {
   private static final Hasher128 HASHER = Hashing.xxh3_128();
   private static final int SHARD_COUNT = 32;
   private static final int MIN_SLOT_COUNT = 16;
-  private static final int PREFETCH_COUNT = 32;
+  private static final byte[] NO_RECORDS = new byte[0];
   private static final long[] NO_SLOTS = new long[0];
   private static final int[] NO_SEND_SECONDS = new int[0];
   private static final char[] NO_TAGS = new char[0];
@@ -108,7 +111,10 @@ final class RecentIds {
   private final int[] usedSlotCounts = new int[SHARD_COUNT];
   private final ByteWriter identity = new ByteWriter();
   private final FutureEventTimes futureTimes = new FutureEventTimes();
-  private final Identities buffer = new Identities(PREFETCH_COUNT);
+  private final RecordCursor lookAhead = new RecordCursor();
+  // For each hashed record, the two halves of its hash and its event time.
+  private final long[] bufferedValues = new long[3 * PREFETCH_COUNT];
+  private final int[] bufferedFieldsHashes = new int[PREFETCH_COUNT];
   private final boolean[] bufferedLiveFlags = new boolean[PREFETCH_COUNT];
   private final RecordKind[] bufferedKinds = new RecordKind[PREFETCH_COUNT];
   private final long[] bufferedLogAppendTimes = new long[PREFETCH_COUNT];
@@ -163,22 +169,6 @@ final class RecentIds {
 
   private record LiveCounts(long afterTime, long throughTime, Map<Long, Long> countsBySecond) {}
 
-  /** The hashes and event times of consecutive records. */
-  static final class Identities {
-    private final long[] values;
-    private final int[] fieldsHashes;
-    private boolean isBackfill;
-
-    private Identities(int recordCount) {
-      values = new long[3 * recordCount];
-      fieldsHashes = new int[recordCount];
-    }
-
-    long getEventTime(int recordIndex) {
-      return values[3 * recordIndex + 2];
-    }
-  }
-
   RecentIds() {
     Arrays.fill(shards, NO_SLOTS);
     Arrays.fill(batchTags, NO_TAGS);
@@ -197,46 +187,43 @@ final class RecentIds {
     return countsBySecond;
   }
 
-  /** Hashes the next {@code recordCount} records of {@code cursor}. */
-  Identities hashRecords(RecordCursor cursor, int recordCount, boolean isBackfill) {
-    Identities identities = new Identities(recordCount);
-    identities.isBackfill = isBackfill;
-    for (int i = 0; i < recordCount && cursor.next(); i++) {
-      hashRecord(cursor, identities, i);
-    }
-    return identities;
+  /** Sets the {@code records} of a leader's write, for {@link #hashNextRecords}. */
+  void startRecords(byte[] records) {
+    lookAhead.reset(records, 0, records.length);
   }
 
-  /** Selects a hashed record. Selecting them in order overlaps their cache misses. */
-  void selectIdentity(Identities identities, int recordIndex) {
-    if (recordIndex % PREFETCH_COUNT == 0) {
-      int endIndex = Math.min(identities.fieldsHashes.length, recordIndex + PREFETCH_COUNT);
-      for (int i = recordIndex; i < endIndex; i++) {
-        long eventTime = identities.getEventTime(i);
-        loadIdentity(identities, i);
-        queuePrefetch(eventTime, /* isLive= */ true);
-        if (identities.isBackfill) {
-          queuePrefetch(eventTime, /* isLive= */ false);
-          queuePrefetch(RecordTimes.computeMinCopyTime(eventTime), /* isLive= */ false);
-        }
+  /** Releases the write's records, and clears its send time. */
+  void finishRecords() {
+    startRecords(NO_RECORDS);
+    sendTime = 0;
+  }
+
+  /** Hashes up to {@link #PREFETCH_COUNT} records, and prefetches their slots. */
+  void hashNextRecords(boolean isBackfill) {
+    for (int i = 0; i < PREFETCH_COUNT && lookAhead.next(); i++) {
+      hashRecord(lookAhead, i);
+      long eventTime = lookAhead.getTimeMillis();
+      queuePrefetch(eventTime, /* isLive= */ true);
+      if (isBackfill) {
+        queuePrefetch(eventTime, /* isLive= */ false);
+        queuePrefetch(RecordTimes.computeMinCopyTime(eventTime), /* isLive= */ false);
       }
-      prefetchSlots();
     }
-    loadIdentity(identities, recordIndex);
+    prefetchSlots();
   }
 
-  private void hashRecord(RecordCursor record, Identities identities, int recordIndex) {
+  private void hashRecord(RecordCursor record, int bufferIndex) {
     selectIdentity(record);
-    identities.values[3 * recordIndex] = hashHigh;
-    identities.values[3 * recordIndex + 1] = hashLow;
-    identities.values[3 * recordIndex + 2] = record.getTimeMillis();
-    identities.fieldsHashes[recordIndex] = fieldsHash;
+    bufferedValues[3 * bufferIndex] = hashHigh;
+    bufferedValues[3 * bufferIndex + 1] = hashLow;
+    bufferedValues[3 * bufferIndex + 2] = record.getTimeMillis();
+    bufferedFieldsHashes[bufferIndex] = fieldsHash;
   }
 
-  private void loadIdentity(Identities identities, int recordIndex) {
-    hashHigh = identities.values[3 * recordIndex];
-    hashLow = identities.values[3 * recordIndex + 1];
-    fieldsHash = identities.fieldsHashes[recordIndex];
+  void selectHashedRecord(int bufferIndex) {
+    hashHigh = bufferedValues[3 * bufferIndex];
+    hashLow = bufferedValues[3 * bufferIndex + 1];
+    fieldsHash = bufferedFieldsHashes[bufferIndex];
   }
 
   /** Selects the identity that the next calls refer to. */
@@ -685,7 +672,7 @@ final class RecentIds {
       RecordCursor record, boolean isLive, long logAppendTime, int batchId, long recordOffset) {
     bufferedOffsets[bufferedCount] = recordOffset;
     bufferedBatchIds[bufferedCount] = record.getKind().isConflict() ? CONFLICT_TAG : batchId;
-    hashRecord(record, buffer, bufferedCount);
+    hashRecord(record, bufferedCount);
     bufferedLiveFlags[bufferedCount] = isLive;
     bufferedKinds[bufferedCount] = record.getKind();
     bufferedLogAppendTimes[bufferedCount] = logAppendTime;
@@ -700,15 +687,15 @@ final class RecentIds {
    */
   void flushBuffer() {
     for (int i = 0; i < bufferedCount; i++) {
-      loadIdentity(buffer, i);
-      queuePrefetch(buffer.getEventTime(i), bufferedLiveFlags[i]);
+      selectHashedRecord(i);
+      queuePrefetch(bufferedValues[3 * i + 2], bufferedLiveFlags[i]);
     }
     prefetchSlots();
     for (int i = 0; i < bufferedCount; i++) {
-      loadIdentity(buffer, i);
+      selectHashedRecord(i);
       selectOffset(bufferedOffsets[i], /* hasExactTime= */ true);
       addSlot(
-          buffer.getEventTime(i),
+          bufferedValues[3 * i + 2],
           bufferedLiveFlags[i],
           bufferedLogAppendTimes[i],
           bufferedBatchIds[i],

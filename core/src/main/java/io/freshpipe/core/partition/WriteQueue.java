@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>validation, in {@link WriteValidator};
  *   <li>admission, in {@link LiveAdmission} or {@link BackfillQueue};
- *   <li>deduplication, in {@link DuplicateLookups} and then {@link WriteAppender};
+ *   <li>a search of history for late records, in {@link DuplicateLookups};
+ *   <li>deduplication, in {@link Deduplicator};
+ *   <li>the append, in {@link WriteAppender};
  *   <li>acknowledgment, in {@link CommitQueue}.
  * </ol>
  *

@@ -1,0 +1,233 @@
+package io.freshpipe.core.partition;
+
+import io.freshpipe.core.history.StoredCopy;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordKind;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether the records of one write are duplicates, by the resend rule:
+ *
+ * <ol>
+ *   <li>A record duplicates a stored one with the same stream, entity, key and event id, if their
+ *       event times are equal, or one is the whole second of the other.
+ *   <li>A live record also duplicates a live one with any event time, within the resend window that
+ *       the stored one starts.
+ *   <li>A live duplicate with a new event time is stored as an alias, so that rule 1 finds its own
+ *       resends. An alias starts a resend window only if it arrived outside of one.
+ * </ol>
+ *
+ * <p>The stored records that match come from two indexes: {@link RecentIds}, and the result of the
+ * write's history lookup. Each record is selected, classified and then added or reported, in order.
+ * A new record allocates nothing.
+ */
+final class Deduplicator {
+  private final PendingWrite write;
+  private final RecentIds ids;
+  private final Catalog catalog;
+  private final long logAppendTime;
+  private final boolean isLive;
+  private int recordIndex = -1;
+  private @Nullable StoredCopy match;
+  private boolean comparesFields;
+  // For a record with a masked alias: whether the unmasked identity has an open resend window.
+  private boolean isInUnmaskedWindow;
+  private @Nullable StoredCopy unmaskedMatch;
+
+  /** What the log must store for a record. */
+  enum Result {
+    /** The event. */
+    NEW,
+    /** An alias. */
+    RETIMED_RESEND,
+    /** Nothing. */
+    EXACT_RESEND
+  }
+
+  /** The write's records will get {@code logAppendTime}. */
+  Deduplicator(PendingWrite write, RecentIds ids, Catalog catalog, long logAppendTime) {
+    this.write = write;
+    this.ids = ids;
+    this.catalog = catalog;
+    this.logAppendTime = logAppendTime;
+    isLive = !write.request.backfill();
+    ids.startRecords(write.request.records());
+  }
+
+  PendingWrite getWrite() {
+    return write;
+  }
+
+  /** Selects the write's next record, which the next calls refer to. */
+  void selectNextRecord() {
+    if (++recordIndex % RecentIds.PREFETCH_COUNT == 0) {
+      ids.hashNextRecords(!isLive);
+    }
+    match = null;
+    comparesFields = true;
+    selectHashedIdentity();
+    ids.selectSendTime(write.request.getSendTime(recordIndex));
+  }
+
+  /** Makes the id that is added next that of {@code stored}, as in a follower's table. */
+  void selectStoredForm(RecordCursor stored) {
+    ids.selectIdentity(stored);
+  }
+
+  /** Must follow the write's last record. */
+  void finishWrite() {
+    ids.finishRecords();
+  }
+
+  /** Classifies a client's record. */
+  Result classifyRecord(RecordCursor record) {
+    findMatch(record);
+    return match == null ? Result.NEW : classifyDuplicate(match);
+  }
+
+  /**
+   * Classifies a rekey's copy of a record of {@code kind}. It is a duplicate only by its event
+   * time, since its first key has already applied the resend window. An alias can arrive before its
+   * event, from another key or after a failed write, so it never makes an event a duplicate.
+   */
+  Result classifyCopy(RecordCursor record, RecordKind kind) {
+    findMatch(record);
+    if (kind.isAlias()) {
+      return match != null && match.hasExactLiveCopy()
+          ? Result.EXACT_RESEND
+          : Result.RETIMED_RESEND;
+    }
+    return match != null && match.hasEvent() ? Result.EXACT_RESEND : Result.NEW;
+  }
+
+  /** Returns whether a masked alias can match the selected record. */
+  boolean mayMatchMaskedAlias() {
+    return ids.mayHaveMaskedAliases()
+        || write.duplicates.findMaskedHistoryCopy(recordIndex) != null;
+  }
+
+  /**
+   * Classifies a record whose key has an erasure, by its {@code masked} alias. Only a record that
+   * is not erased and matches no masked alias is {@link Result#NEW}, and must then go to {@link
+   * #classifyRecord}. Otherwise the masked alias stays selected.
+   */
+  Result classifyMaskedRecord(RecordCursor masked, boolean isErased) {
+    long eventTime = masked.getTimeMillis();
+    unmaskedMatch =
+        write.duplicates.selectCopy(recordIndex, ids.findCopy(eventTime, isLive, logAppendTime));
+    isInUnmaskedWindow = ids.isInResendWindow(logAppendTime);
+    ids.selectIdentity(masked);
+    StoredCopy maskedMatch =
+        StoredCopy.selectClosest(
+            write.duplicates.findMaskedHistoryCopy(recordIndex),
+            ids.findCopy(eventTime, isLive, logAppendTime));
+    if (maskedMatch == null && !isErased) {
+      selectHashedIdentity();
+      return Result.NEW;
+    }
+    match = StoredCopy.selectClosest(maskedMatch, unmaskedMatch);
+    return classifyDuplicate(match);
+  }
+
+  /** Returns the stored records that match the last classified record, or null. */
+  @Nullable StoredCopy getMatch() {
+    return match;
+  }
+
+  /** Reports no conflict for the selected record, whose fields may differ only by a surrogate. */
+  void ignoreFieldDifference() {
+    comparesFields = false;
+  }
+
+  /** Returns whether the producer is told that the selected record's match has other fields. */
+  boolean isConflict() {
+    return comparesFields && match != null && match.isConflict();
+  }
+
+  /** Returns what {@link #classifyMaskedRecord} found under the record's own key, or null. */
+  @Nullable StoredCopy getUnmaskedMatch() {
+    return unmaskedMatch;
+  }
+
+  /** Adds the id of a {@link Result#NEW} record. */
+  void addEvent(long eventTime, long offset, int batchIdOrTag) {
+    ids.selectOffset(offset, /* hasExactTime= */ true);
+    ids.addRecord(eventTime, isLive, logAppendTime, batchIdOrTag);
+  }
+
+  /** Adds the id of a rekey's copy of an event, whose resend window starts at {@code copyTime}. */
+  void addCopiedEvent(long eventTime, long offset, boolean isBackfill, long copyTime) {
+    ids.selectOffset(offset, copyTime == logAppendTime);
+    if (!isBackfill && copyTime < logAppendTime) {
+      ids.addLaggedRecord(eventTime, copyTime, logAppendTime, RecordKind.EVENT);
+    } else {
+      ids.addRecord(eventTime, !isBackfill, logAppendTime, RecordBatch.NO_BATCH_ID);
+    }
+  }
+
+  /** Adds the id of a {@link Result#RETIMED_RESEND}, and returns the kind of its alias. */
+  RecordKind addAlias(long eventTime) {
+    // A surrogate may hide a changed field, and a rekey examines only conflicts for one.
+    return addAlias(
+        eventTime, Objects.requireNonNull(match).isConflict(), match.isInResendWindow());
+  }
+
+  /** Like {@link #addAlias(long)}, after {@link #classifyMaskedRecord}. */
+  RecordKind addMaskedAlias(long eventTime) {
+    return addAlias(
+        eventTime,
+        /* isConflict= */ false,
+        isInUnmaskedWindow || (match != null && match.isInResendWindow()));
+  }
+
+  /** Adds the id of a rekey's copy of an alias, which was appended at {@code copyTime}. */
+  void addCopiedAlias(long eventTime, long copyTime, RecordKind kind) {
+    ids.addAlias(eventTime, copyTime, logAppendTime, kind);
+  }
+
+  /** Adds the match of the selected record, if it has one, to the write's acknowledgment. */
+  void reportDuplicate(long nextOffset) {
+    if (match == null) {
+      return;
+    }
+    // The id of a discarded entry would acknowledge an event that no log has.
+    if (match.event().offset() >= nextOffset) {
+      throw new IllegalStateException(
+          "partition %d: record %d duplicates offset %d, but the next offset is %d"
+              .formatted(
+                  write.request.partition(), recordIndex, match.event().offset(), nextOffset));
+    }
+    write.duplicates.addDuplicate(recordIndex, match, isConflict(), logAppendTime, write.request);
+  }
+
+  /** Acknowledges the selected record as a duplicate, and reveals nothing about its match. */
+  void reportSuppressedRecord() {
+    write.duplicates.addErasedRecord(recordIndex);
+  }
+
+  private void selectHashedIdentity() {
+    ids.selectHashedRecord(recordIndex % RecentIds.PREFETCH_COUNT);
+  }
+
+  private void findMatch(RecordCursor record) {
+    StoredCopy recentCopy = ids.findCopy(record, isLive, logAppendTime, catalog);
+    match = write.duplicates.selectCopy(recordIndex, recentCopy);
+  }
+
+  private Result classifyDuplicate(@Nullable StoredCopy copy) {
+    return isLive && (copy == null || !copy.hasExactLiveCopy())
+        ? Result.RETIMED_RESEND
+        : Result.EXACT_RESEND;
+  }
+
+  private RecordKind addAlias(long eventTime, boolean isConflict, boolean isInKnownWindow) {
+    RecordKind kind =
+        RecordKind.selectAliasKind(
+            isConflict, isInKnownWindow || ids.isInResendWindow(logAppendTime));
+    ids.addAlias(eventTime, logAppendTime, kind);
+    return kind;
+  }
+}
