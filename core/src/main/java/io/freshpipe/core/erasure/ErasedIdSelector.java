@@ -1,7 +1,6 @@
 package io.freshpipe.core.erasure;
 
 import io.freshpipe.core.control.ErasureCommand;
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.ErasedEvents.ErasedId;
@@ -33,7 +32,6 @@ public final class ErasedIdSelector {
 
   private final Catalog catalog;
   private final long scanTimeMillis;
-  private final boolean allowsIdTimes;
   private final List<Erasure> erasures;
   private final Set<String> entities;
   private final Map<String, Long> minBatchIdsByEntity = new TreeMap<>();
@@ -85,8 +83,7 @@ public final class ErasedIdSelector {
   }
 
   /** The records must include all with a log append time up to {@code scanTimeMillis}. */
-  public ErasedIdSelector(Catalog catalog, long scanTimeMillis, int featureLevel) {
-    allowsIdTimes = featureLevel >= FeatureLevels.FOURTH;
+  public ErasedIdSelector(Catalog catalog, long scanTimeMillis) {
     this.catalog = catalog;
     this.scanTimeMillis = scanTimeMillis;
     catalog.streams().stream()
@@ -177,7 +174,7 @@ public final class ErasedIdSelector {
   /** Ends the selection. */
   public List<ErasedEvents> selectEvents() {
     return candidatesByErasureId.entrySet().stream()
-        .map(entry -> createEvents(entry.getKey(), entry.getValue()))
+        .map(entry -> ErasedEvents.fromIds(entry.getKey(), 0, entry.getValue().selectIds()))
         .filter(events -> !events.idHashes().isEmpty())
         .toList();
   }
@@ -213,7 +210,7 @@ public final class ErasedIdSelector {
     // attempt only another partition has. The margin is for the clock of that partition's leader.
     boolean mayBeResend = logAppendTime > erasureTime && (record.isAlias() || !isOwnKey);
     long minLogAppendTime = mayBeResend ? logAppendTime + ErasureCommand.TIME_MARGIN_MILLIS : 0;
-    if (Math.max(windowEnd, maxCopyTime) <= erasureTime || (mayBeResend && !allowsIdTimes)) {
+    if (Math.max(windowEnd, maxCopyTime) <= erasureTime) {
       return;
     }
     boolean isWindowOpen = windowEnd > scanTimeMillis;
@@ -224,11 +221,6 @@ public final class ErasedIdSelector {
             new ErasedId(idHash, minLogAppendTime, Math.max(maxCopyTime, maxRetryTime)),
             logAppendTime,
             isWindowOpen || maxCopyTime > erasureTime));
-  }
-
-  private ErasedEvents createEvents(long erasureId, Candidates candidates) {
-    ErasedEvents events = ErasedEvents.fromIds(erasureId, 0, candidates.selectIds());
-    return allowsIdTimes ? events : events.removeIdTimes();
   }
 
   /** The batch that follows an added key repeats the earlier erasures of its entity. */

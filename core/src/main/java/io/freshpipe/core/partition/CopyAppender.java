@@ -6,7 +6,6 @@ import io.freshpipe.core.erasure.ErasedFields;
 import io.freshpipe.core.erasure.ErasedIdSelector;
 import io.freshpipe.core.erasure.MaskedAliases;
 import io.freshpipe.core.erasure.RecordEraser;
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
@@ -29,12 +28,10 @@ final class CopyAppender {
   private final RecordEraser eraser;
   private final RecordEraser batchEraser;
   private final MaskedAliases maskedAliases;
-  private final boolean allowsAllLags;
   private final RecordCursor record = new RecordCursor();
 
   CopyAppender(PartitionLog log, PartitionHost host, OrderCaps orderCaps, PendingWrite write) {
     this.write = write;
-    allowsAllLags = host.getFeatureLevel() >= FeatureLevels.FOURTH;
     eraser = RecordEraser.forAllErasures(host.getCatalog());
     Erasures erasures = host.getCatalog().getErasures();
     batchEraser = RecordEraser.forCollectedBatch(host.getCatalog());
@@ -42,7 +39,12 @@ final class CopyAppender {
     write.resetCursor(record);
     write.maxPlausibleTime = OrderCaps.findMaxPlausibleTime(record, host.getClusterClock());
     entry = new OpenEntry(log, host, orderCaps, true, write.getByteCount(), List.of(write));
-    deduplicator = new Deduplicator(write, Objects.requireNonNull(log.getRecentIds()), host.getCatalog(), entry.logAppendTime);
+    deduplicator =
+        new Deduplicator(
+            write,
+            Objects.requireNonNull(log.getRecentIds()),
+            host.getCatalog(),
+            entry.logAppendTime);
   }
 
   void appendCopies(WriteDeque commitQueue) {
@@ -127,9 +129,9 @@ final class CopyAppender {
 
   private void addAlias(RecordCursor copy, RecordOrigin origin) {
     RecordKind kind = origin.kind();
-    if (allowsAllLags && !kind.matchesOnlyItsTime()) {
+    if (!kind.matchesOnlyItsTime()) {
       addLaggedAlias(copy, origin);
-    } else if (kind.matchesOnlyItsTime() || origin.logAppendTime() > computeMaxExpiredTime()) {
+    } else {
       deduplicator.addCopiedAlias(record.getTimeMillis(), entry.logAppendTime, kind);
       entry.addAlias(copy, kind);
     }
@@ -144,14 +146,14 @@ final class CopyAppender {
 
   private void addEvent(RecordCursor copy, RecordOrigin origin, boolean isErased) {
     long leadMillis = entry.selectCopyLead(origin, isErased);
-    // An erased row keeps the log append time by which its erasure covers it. Before feature level
-    // 4, only a live record can.
-    boolean isBackfill = origin.isBackfill() && (allowsAllLags || !isErased);
+    boolean isBackfill = origin.isBackfill();
+    // An erased row keeps the log append time by which its erasure covers it.
     long logAppendTime =
         isBackfill && !isErased
             ? entry.logAppendTime
             : selectLogAppendTime(origin, isErased, leadMillis);
-    deduplicator.addCopiedEvent(record.getTimeMillis(), entry.getNextOffset(), isBackfill, logAppendTime);
+    deduplicator.addCopiedEvent(
+        record.getTimeMillis(), entry.getNextOffset(), isBackfill, logAppendTime);
     entry.addCopy(copy, isBackfill, logAppendTime, leadMillis);
   }
 

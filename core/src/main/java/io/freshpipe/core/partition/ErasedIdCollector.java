@@ -9,7 +9,6 @@ import io.freshpipe.core.history.PartitionHistory;
 import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.core.history.StoredCopy;
 import io.freshpipe.core.objects.StoredErasures;
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;
@@ -80,8 +79,7 @@ public final class ErasedIdCollector {
 
   private boolean reportsRetries() {
     Erasures erasures = host.getCatalog().getErasures();
-    return erasures.getResendFilter().collectedId() < erasures.lastId()
-        && host.getFeatureLevel() >= FeatureLevels.FOURTH;
+    return erasures.getResendFilter().collectedId() < erasures.lastId();
   }
 
   void runHousekeeping(long nowNanos) {
@@ -123,22 +121,18 @@ public final class ErasedIdCollector {
   private void selectPage(List<ErasedEvents> events) {
     result = events;
     pageVersion = host.getMetadataVersion();
-    page =
-        ErasedIdPages.selectPage(
-            events, host.getCatalog().getErasures().getResendFilter(), host.getFeatureLevel());
+    page = ErasedIdPages.selectPage(events, host.getCatalog().getErasures().getResendFilter());
     if (page.omittedCount() > 0) {
       LOGGER.warn(
-          "partition {}: the metadata has reached its limit on the ids of erased events ({} in total, and {} for each partition and batch before finalize-upgrade); the resends of {} more are not suppressed",
+          "partition {}: the metadata has reached its limit on the ids of erased events ({}); the resends of {} more are not suppressed",
           log.getGroup().getGroupId(),
           ErasedIdPages.MAX_FILTER_ID_COUNT,
-          ErasedIdPages.MAX_PAGE_ID_COUNT,
           page.omittedCount());
     }
   }
 
   private void startScan() {
-    ErasedIdSelector selector =
-        new ErasedIdSelector(host.getCatalog(), startTimeMillis, host.getFeatureLevel());
+    ErasedIdSelector selector = new ErasedIdSelector(host.getCatalog(), startTimeMillis);
     PartitionHistory history = log.getHistory();
     long sealedOffset = log.getSealedMark().getOffset();
     long afterOffset =

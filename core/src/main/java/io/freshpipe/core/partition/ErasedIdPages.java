@@ -1,6 +1,5 @@
 package io.freshpipe.core.partition;
 
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.ResendFilter;
 import java.util.ArrayList;
@@ -24,10 +23,9 @@ final class ErasedIdPages {
 
   /**
    * Returns the first of {@code events} that {@code filter} lacks. Short lists come first, so that
-   * a busy key costs no other key its ids. Below {@link FeatureLevels#FOURTH} there is one page,
-   * since a metadata leader of release 0.3.0 ignores all but the last.
+   * a busy key costs no other key its ids.
    */
-  static Page selectPage(List<ErasedEvents> events, ResendFilter filter, int featureLevel) {
+  static Page selectPage(List<ErasedEvents> events, ResendFilter filter) {
     List<ErasedEvents> missing = new ArrayList<>(filter.selectMissingEvents(events));
     missing.sort(Comparator.comparingInt(erased -> erased.idHashes().size()));
     long excessCount = countIds(missing) - MAX_PAGE_ID_COUNT;
@@ -40,9 +38,7 @@ final class ErasedIdPages {
       page.add(erased.limitIds(remainingCount));
       remainingCount -= page.getLast().idHashes().size();
     }
-    boolean isLast =
-        featureLevel < FeatureLevels.FOURTH
-            || countIds(filter.entries()) + MAX_PAGE_ID_COUNT >= MAX_FILTER_ID_COUNT;
+    boolean isLast = countIds(filter.entries()) + MAX_PAGE_ID_COUNT >= MAX_FILTER_ID_COUNT;
     return new Page(page, isLast, isLast ? excessCount : 0);
   }
 

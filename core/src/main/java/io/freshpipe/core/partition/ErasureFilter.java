@@ -5,7 +5,6 @@ import io.freshpipe.core.erasure.MaskedAliases;
 import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.core.history.StoredCopy;
 import io.freshpipe.core.partition.Deduplicator.Result;
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
@@ -108,11 +107,7 @@ final class ErasureFilter {
    */
   private RecordEraser selectAliasEraser(StoredCopy match) {
     RecordEraser requested = RecordEraser.forRequestedBatch(catalog);
-    long lastId =
-        host.getFeatureLevel() < FeatureLevels.FOURTH
-            ? catalog.getErasures().lastId()
-            : requested.maxId();
-    long maxId = Math.clamp(match.selectLogAppendTime() - 1, 0, lastId);
+    long maxId = Math.clamp(match.selectLogAppendTime() - 1, 0, requested.maxId());
     return new RecordEraser(catalog, maxId, requested.batchId());
   }
 

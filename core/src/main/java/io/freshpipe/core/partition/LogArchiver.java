@@ -2,7 +2,6 @@ package io.freshpipe.core.partition;
 
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.raft.RaftGroup;
-import io.freshpipe.core.runtime.FeatureLevels;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -141,9 +140,7 @@ final class LogArchiver {
 
   /** Replicas seal at different times, so no peer may have a file for a damaged segment yet. */
   private void requestPeerSealsIfDue(long nowNanos) {
-    if (nowNanos >= nextRequestNanos
-        && host.getFeatureLevel() >= FeatureLevels.FOURTH
-        && log.getHistory().isUrgentCopyBlocked(0)) {
+    if (nowNanos >= nextRequestNanos && log.getHistory().isUrgentCopyBlocked(0)) {
       nextRequestNanos = nowNanos + RETRY_NANOS;
       log.getGroup().requestPeerSeals(sealedMark.getOffset());
     }

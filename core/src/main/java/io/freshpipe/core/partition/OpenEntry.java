@@ -55,7 +55,7 @@ final class OpenEntry {
         Math.max(
             Math.max(log.getLastLogAppendTime(), clusterTime),
             maxPlausibleTime + 1 - MAX_ORDER_LEAD_MILLIS);
-    orderCaps.startEntry(log, logAppendTime, host.getFeatureLevel());
+    orderCaps.startEntry(log, logAppendTime);
     // Later heartbeats prove nothing until this entry commits.
     log.getGroup().applyHeartbeats(host.getNowNanos());
     records = new ByteWriter((int) Math.min(expectedBytes, 1 << 16));
@@ -90,7 +90,7 @@ final class OpenEntry {
    * RecordCursor#followsEqualTimes}.
    */
   long selectCopyLead(RecordOrigin origin, boolean isErased) {
-    if (!origin.isCapped() || isErased || !orderCaps.allowsTies()) {
+    if (!origin.isCapped() || isErased) {
       return MAX_ORDER_LEAD_MILLIS;
     }
     // The copy keeps the original's log append time, by which erasures cover it. Its lag must be

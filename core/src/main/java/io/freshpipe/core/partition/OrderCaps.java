@@ -4,7 +4,6 @@ import static io.freshpipe.protocol.record.RecordTimes.MAX_ORDER_LEAD_MILLIS;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.freshness.IndexedWatermark;
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.core.transport.ClusterClock;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
@@ -13,9 +12,8 @@ import java.util.Map;
 
 /**
  * A leader's order times for future-dated records. Such a record is ordered at its log append time,
- * or at the highest order time of its key's earlier live records if that is later. Before feature
- * level 4, rows cannot order such a tie, so 1 ms is added. No order time exceeds its log append
- * time by more than {@code MAX_ORDER_LEAD_MILLIS}. See
+ * or at the highest order time of its key's earlier live records if that is later. No order time
+ * exceeds its log append time by more than {@code MAX_ORDER_LEAD_MILLIS}. See
  * journal/bug-other-keys-clock-hides-events.md.
  */
 final class OrderCaps {
@@ -26,7 +24,6 @@ final class OrderCaps {
   private long term = -1;
   // The highest cap that the records which were sealed before this term can need.
   private long sealedCap;
-  private boolean allowsTies;
 
   /** Returns the highest event time of an arriving live write that is not future-dated, or 0. */
   static long findMaxPlausibleTime(RecordCursor records, ClusterClock clock) {
@@ -42,8 +39,7 @@ final class OrderCaps {
   }
 
   /** Must precede each entry. */
-  void startEntry(PartitionLog log, long logAppendTime, int featureLevel) {
-    allowsTies = featureLevel >= FeatureLevels.FOURTH;
+  void startEntry(PartitionLog log, long logAppendTime) {
     if (log.getGroup().getTerm() != term) {
       term = log.getGroup().getTerm();
       loadKeyCaps(log, logAppendTime);
@@ -59,11 +55,6 @@ final class OrderCaps {
     }
   }
 
-  /** Returns whether a cap may equal the event time of an earlier record of its key. */
-  boolean allowsTies() {
-    return allowsTies;
-  }
-
   /**
    * Returns whether caps at {@code timeMillis} depend on sealed records, whose keys are unknown,
    * and soon will not. The wait would be unlimited if cluster time were far behind the log's.
@@ -74,7 +65,7 @@ final class OrderCaps {
 
   /** Orders the later future-dated records of its key after a live record with {@code orderCap}. */
   void addRecord(RecordCursor record, long orderCap) {
-    raiseKeyCap(record, Math.min(record.getTimeMillis() + (allowsTies ? 0 : 1), orderCap));
+    raiseKeyCap(record, Math.min(record.getTimeMillis(), orderCap));
   }
 
   /** Orders the later future-dated records of {@code record}'s key at {@code cap} or above. */

@@ -51,8 +51,7 @@ final class WriteAppender {
    */
   boolean awaitsOrderCap(WriteDeque writes) {
     long timeMillis = host.getClusterClock().getTimeMillis();
-    orderCaps.startEntry(
-        log, Math.max(log.getLastLogAppendTime(), timeMillis), host.getFeatureLevel());
+    orderCaps.startEntry(log, Math.max(log.getLastLogAppendTime(), timeMillis));
     if (orderCaps.awaitsSealedCap(timeMillis)) {
       for (PendingWrite write : writes.getWrites()) {
         for (write.resetCursor(cursor); cursor.next(); ) {
@@ -83,7 +82,8 @@ final class WriteAppender {
   private void addRecords(PendingWrite write, OpenEntry entry) {
     Catalog catalog = host.getCatalog();
     Deduplicator deduplicator =
-        new Deduplicator(write, Objects.requireNonNull(log.getRecentIds()), catalog, entry.logAppendTime);
+        new Deduplicator(
+            write, Objects.requireNonNull(log.getRecentIds()), catalog, entry.logAppendTime);
     ErasureFilter erasures =
         catalog.getErasures().lastId() == 0
             ? null

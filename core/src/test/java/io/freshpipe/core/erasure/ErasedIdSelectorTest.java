@@ -3,7 +3,6 @@ package io.freshpipe.core.erasure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ErasedEvents;
@@ -61,8 +60,7 @@ class ErasedIdSelectorTest {
             .withErasures(
                 erasures.withResendFilter(
                     erasures.getResendFilter().startCollection(erasures.lastId())));
-    ErasedIdSelector selector =
-        new ErasedIdSelector(catalog, LATE_APPEND_TIME + 2000, FeatureLevels.FOURTH);
+    ErasedIdSelector selector = new ErasedIdSelector(catalog, LATE_APPEND_TIME + 2000);
     for (RecordCursor record :
         List.of(
             createRecord(RecordKind.EVENT, EVENT_TIME, EVENT_TIME),

@@ -2,7 +2,6 @@ package io.freshpipe.core.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.ErasedEvents.ErasedId;
 import io.freshpipe.protocol.catalog.ResendFilter;
@@ -23,7 +22,7 @@ class ErasedIdPagesTest {
   void pagesAddUpToAllIds() {
     ResendFilter filter = new ResendFilter(3, 1, 0, List.of());
     for (int index = 0; index < 3; index++) {
-      ErasedIdPages.Page page = ErasedIdPages.selectPage(EVENTS, filter, FeatureLevels.FOURTH);
+      ErasedIdPages.Page page = ErasedIdPages.selectPage(EVENTS, filter);
       assertThat(page.isLast()).isEqualTo(index == 2);
       filter = filter.addEvents(page.events());
     }
@@ -39,9 +38,7 @@ class ErasedIdPagesTest {
         List.of(new ErasedId(-1, 6, 7), new ErasedId(0, 0, 7), new ErasedId(1, 6, 9));
     ResendFilter filter = new ResendFilter(3, 1, 9, List.of(ErasedEvents.fromIds(2, 0, knownIds)));
     for (int index = 0; index < 2; index++) {
-      filter =
-          filter.addEvents(
-              ErasedIdPages.selectPage(List.of(events), filter, FeatureLevels.FOURTH).events());
+      filter = filter.addEvents(ErasedIdPages.selectPage(List.of(events), filter).events());
     }
 
     ErasedEvents merged = filter.findEvents(2);
@@ -63,14 +60,6 @@ class ErasedIdPagesTest {
   }
 
   @Test
-  void firstPageIsTheLastBelowTheFourthFeatureLevel() {
-    ResendFilter filter = new ResendFilter(3, 1, 0, List.of());
-    ErasedIdPages.Page page = ErasedIdPages.selectPage(EVENTS, filter, FeatureLevels.FOURTH - 1);
-    assertThat(page.isLast()).isTrue();
-    assertThat(page.omittedCount()).isEqualTo(150_001);
-  }
-
-  @Test
   @ExpectedToFail(
       value = "The metadata holds at most 4,000,000 ids of erased events",
       withExceptions = AssertionFailedError.class)
@@ -78,7 +67,6 @@ class ErasedIdPagesTest {
     ErasedEvents earlier =
         new ErasedEvents(1, 9, Collections.nCopies(ErasedIdPages.MAX_FILTER_ID_COUNT, 0L));
     ResendFilter filter = new ResendFilter(3, 1, 9, List.of(earlier));
-    assertThat(ErasedIdPages.selectPage(EVENTS, filter, FeatureLevels.FOURTH).omittedCount())
-        .isEqualTo(0L);
+    assertThat(ErasedIdPages.selectPage(EVENTS, filter).omittedCount()).isEqualTo(0L);
   }
 }

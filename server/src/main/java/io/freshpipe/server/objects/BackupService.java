@@ -215,8 +215,7 @@ public final class BackupService {
       try {
         ErasedEvents events =
             new FutureEventReader(client, erasure, key)
-                .readEvents(
-                    metadata.catalog(), metadata.getPartitionCount(), metadata.featureLevel());
+                .readEvents(metadata.catalog(), metadata.getPartitionCount());
         if (!events.idHashes().isEmpty()) {
           StoredErasures.writeEvents(store, erasure, events);
         }

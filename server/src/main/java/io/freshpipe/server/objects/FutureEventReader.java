@@ -2,7 +2,6 @@ package io.freshpipe.server.objects;
 
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.HistoryScan;
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -41,33 +40,33 @@ final class FutureEventReader {
   /**
    * Throws {@link HistoryScan.ScanException} if a batch or a split has followed {@code catalog}.
    */
-  ErasedEvents readEvents(Catalog catalog, int partitionCount, int featureLevel)
-      throws InterruptedException {
+  ErasedEvents readEvents(Catalog catalog, int partitionCount) throws InterruptedException {
     StreamSchema.KeyBinding entity = null;
     for (StreamSchema stream : catalog.streams()) {
       for (StreamSchema.KeyBinding binding : stream.keys()) {
         if (binding.entity().equals(erasure.entity())) {
           entity = binding;
-          if (featureLevel < FeatureLevels.FOURTH) {
-            readKey(catalog, stream.id(), binding, partitionCount);
-          }
           if (binding.isRekeying()) {
             readOtherKeys(catalog, stream, binding, partitionCount);
           }
         }
       }
     }
-    if (entity != null && featureLevel >= FeatureLevels.FOURTH) {
-      readKey(catalog, EventSelection.ALL_STREAMS, entity, partitionCount);
+    if (entity != null) {
+      readKey(catalog, entity, partitionCount);
     }
     return new ErasedEvents(erasure.id(), maxTimeMillis, List.copyOf(idHashes));
   }
 
-  private void readKey(
-      Catalog catalog, int streamId, StreamSchema.KeyBinding binding, int partitionCount)
+  private void readKey(Catalog catalog, StreamSchema.KeyBinding binding, int partitionCount)
       throws InterruptedException {
     int partition = Partitioner.computePartition(binding.entityId(), key.toBytes(), partitionCount);
-    openScan(catalog, streamId, binding, List.of(key), new PartitionKeys(partition, partitionCount))
+    openScan(
+            catalog,
+            EventSelection.ALL_STREAMS,
+            binding,
+            List.of(key),
+            new PartitionKeys(partition, partitionCount))
         .forEachRow(
             row -> {
               StreamSchema stream =
