@@ -2,7 +2,6 @@ package io.freshpipe.core.freshness;
 
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
-import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.SourcePart;
 import io.freshpipe.protocol.message.SourceProgress;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -153,16 +153,22 @@ public final class SourceWatermarks {
         .toList();
   }
 
-  /** Returns the oldest of a view's sources at a proof instant, or null if the view has none. */
+  /**
+   * Returns the oldest source of the selected streams at a proof instant, or null if they have
+   * none.
+   */
   public @Nullable OldestSource findOldestSource(
-      ViewDefinition view, Catalog catalog, int partition, long proofNanos) {
+      int entityId,
+      IntPredicate isStreamSelected,
+      Catalog catalog,
+      int partition,
+      long proofNanos) {
     OldestSource oldestSource = null;
     for (StreamSchema stream : catalog.streams()) {
-      if (stream.sources().isEmpty()
-          || view.features().stream().noneMatch(feature -> feature.streamId() == stream.id())) {
+      if (stream.sources().isEmpty() || !isStreamSelected.test(stream.id())) {
         continue;
       }
-      StreamSchema.KeyBinding key = stream.findKey(view.entityId());
+      StreamSchema.KeyBinding key = stream.findKey(entityId);
       Function<SourceClaim, SourceInstant> selectInstant =
           key != null && key.addedTime() != 0
               ? claim ->

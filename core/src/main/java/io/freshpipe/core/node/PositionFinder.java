@@ -13,6 +13,7 @@ import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -176,7 +177,7 @@ final class PositionFinder {
     for (int i = 0; i < claimedReads.size(); i++) {
       if (response instanceof Response.Written written && written.isAppended(i)) {
         Watermark position = new Watermark(offset++, written.logAppendTime(), arrivalNanos);
-        claimedReads.get(i).forEach(read -> passRead(read, position));
+        claimedReads.get(i).forEach(read -> passRead(read, read.request(), position));
       } else {
         claimedReads
             .get(i)
@@ -218,7 +219,7 @@ final class PositionFinder {
           failExpiredRead(read);
         } else if (read.eventTime() == cursor.getTimeMillis()
             || search.aliasTimes().contains(read.eventTime())) {
-          passRead(read, position);
+          passRead(read, read.request().withEvent(copyStoredEvent()), position);
         } else if (log.getMark().watermark().proofNanos() > read.arrivalNanos()) {
           failExpiredRead(read);
         } else {
@@ -230,9 +231,17 @@ final class PositionFinder {
     }
   }
 
-  private void passRead(WaitingRead read, Watermark position) {
+  /** A retry's fields may differ from the stored copy's, which the rows and training sets have. */
+  private ReadEvent copyStoredEvent() {
+    int start = cursor.getRecordStart();
+    return new ReadEvent(
+        Arrays.copyOfRange(cursor.getArray(), start, start + cursor.getRecordLength()),
+        ReadEvent.Position.BEFORE_STORED_COPY);
+  }
+
+  private void passRead(WaitingRead read, Request.Read request, Watermark position) {
     waitingCount--;
-    reads.addPositionRead(read.request(), read.reply(), position, read.arrivalNanos());
+    reads.addPositionRead(request, read.reply(), position, read.arrivalNanos());
     onPositionFound.run();
   }
 

@@ -75,17 +75,28 @@ final class ReadEvaluator {
     }
     if (nowNanos < read.deadlineNanos
         && read.clockCheck.needsClockOnlyForSources(watermark)
-        && findOldestSource(view, watermark.proofNanos()) != null) {
+        && findOldestSource(read, rows.plan(), watermark.proofNanos()) != null) {
       context.getSuspensionBound().requestFrames();
       return WAIT;
     }
     return evaluateWithinBudget(read, rows, composer, key, evaluatedAt, nowNanos);
   }
 
-  SourceWatermarks.@Nullable OldestSource findOldestSource(ViewDefinition view, long proofNanos) {
+  /** Returns the oldest of the sources that the read's features depend on, or null if none does. */
+  SourceWatermarks.@Nullable OldestSource findOldestSource(
+      QueuedRead read, ReadPlan plan, long proofNanos) {
     return context
         .getSourceWatermarks()
-        .findOldestSource(view, context.getCatalog(), stages.partition(), proofNanos);
+        .findOldestSource(
+            plan.getView().definition().entityId(),
+            streamId -> plan.readsStream(read.request.arguments(), streamId),
+            context.getCatalog(),
+            stages.partition(),
+            proofNanos);
+  }
+
+  int getLoadPercent() {
+    return (int) Math.round(100 * context.getReplication().getLoopLoad().getLoad());
   }
 
   private ReadOutcome evaluateWithinBudget(
@@ -196,7 +207,8 @@ final class ReadEvaluator {
     ReadPlan plan = rows.plan();
     Watermark watermark = rows.watermark();
     ViewDefinition view = plan.getView().definition();
-    SourceWatermarks.OldestSource oldestSource = findOldestSource(view, watermark.proofNanos());
+    SourceWatermarks.OldestSource oldestSource =
+        findOldestSource(read, plan, watermark.proofNanos());
     long coveredNanos = read.clockCheck.findCoveredNanos(watermark, oldestSource != null);
     long boundNanos = read.clockCheck.computeBoundNanos(watermark, coveredNanos, nowNanos);
     long sourceAgeNanos =
@@ -224,6 +236,7 @@ final class ReadEvaluator {
         plan.getFingerprint(context.getPartitionCount()),
         read.clockCheck.createClockBaselines(coveredNanos),
         context.getLocalHistory().getId(),
-        read.request.arguments().group().isEmpty() ? rows.arguments().group() : List.of());
+        read.request.arguments().group().isEmpty() ? rows.arguments().group() : List.of(),
+        getLoadPercent());
   }
 }

@@ -5,8 +5,8 @@ import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.rowstore.RowStore;
 import io.freshpipe.core.serving.ErasedRowSource;
 import io.freshpipe.core.serving.ReadHandler;
+import io.freshpipe.core.serving.ReadPlan;
 import io.freshpipe.core.serving.ReadSource;
-import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request.Read;
 import io.freshpipe.protocol.message.Response;
@@ -182,11 +182,12 @@ final class ReadQueue implements ReadHandler {
 
   /** Returns whether only a proof would let the answer reflect a source's earlier report. */
   private boolean hasUnprovenSourceClaim(QueuedRead read) {
-    ViewEntry view = context.getCatalog().findView(read.request.view(), read.request.version());
-    return view != null
+    ReadPlan plan =
+        context.getComposers().findReadPlan(read.request.view(), read.request.version());
+    return plan != null
         && !Objects.equals(
-            evaluator.findOldestSource(view.definition(), stages.getLogWatermark().proofNanos()),
-            evaluator.findOldestSource(view.definition(), read.minProofNanos + 1));
+            evaluator.findOldestSource(read, plan, stages.getLogWatermark().proofNanos()),
+            evaluator.findOldestSource(read, plan, read.minProofNanos + 1));
   }
 
   public boolean hasWaitingReads() {
@@ -223,6 +224,7 @@ final class ReadQueue implements ReadHandler {
             code,
             stages.getLeaderId(),
             context.getMetadataVersion(),
-            message));
+            message,
+            evaluator.getLoadPercent()));
   }
 }

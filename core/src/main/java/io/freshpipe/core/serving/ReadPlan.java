@@ -5,7 +5,9 @@ import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.rowstore.RowStore;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.message.ReadArguments;
 import io.freshpipe.protocol.message.ViewFingerprint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +78,32 @@ public final class ReadPlan {
       composer = composers.findComposer(view.definition().id());
     }
     return composer;
+  }
+
+  /**
+   * Returns whether a feature that {@code arguments} selects reads a stream, through derived
+   * features too. It resets the composer's selection.
+   */
+  public boolean readsStream(ReadArguments arguments, int streamId) {
+    AnswerComposer selection = arguments.features().isEmpty() ? null : findComposer();
+    if (selection != null) {
+      selection.beginAnswer(arguments);
+    }
+    List<ViewDefinition.Feature> features = view.definition().features();
+    for (int i = 0; i < features.size(); i++) {
+      if (features.get(i).streamId() == streamId
+          && (selection == null || isFeatureUsed(selection, i))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isFeatureUsed(AnswerComposer selection, int featureIndex) {
+    var location = view.locations().get(featureIndex);
+    return selection
+        .getUsedFeatures(selection.getGroupIds().indexOf(location.groupId()))
+        .test(location.featureIndex());
   }
 
   /** Returns the rows of the view's groups by ascending id, or null if any is not attached. */

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A decision with a write reads its keys just before its event. */
@@ -167,6 +168,25 @@ class DecisionWriteTest {
         .isBetween(
             nodes.timeline.getNowNanos() - answeredNanos,
             2 * (nodes.timeline.getNowNanos() - answeredNanos) + 200 * MILLISECOND);
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "m-2")
+  void aRetryHasTheGroupAndRequestFieldsOfItsStoredCopy(String retriedMerchant) {
+    startCluster();
+    KeyRead pair = KeyRead.ofEvent("pair");
+    decide(createPayment(), false, pair);
+    Map<String, Object> payment = createPayment();
+    ReadResult first = getResult(decide(payment, false, pair));
+    payment.put("merchant", retriedMerchant);
+    payment.put("amount", 8);
+
+    ReadResult retry = getResult(decide(payment, true, pair));
+
+    assertSamePosition(retry, first);
+    assertThat(retry.group()).containsExactly("m-1");
+    assertThat(retry.features().getValues()).isEqualTo(Map.of("count", 1L, "doubled_amount", 14L));
   }
 
   @Test

@@ -220,7 +220,8 @@ class RekeyTest {
 
     assertThat(
             watermarks
-                .findOldestSource(catalog.findView("ips", 1).definition(), catalog, 0, 1)
+                .findOldestSource(
+                    catalog.findView("ips", 1).definition().entityId(), _ -> true, catalog, 0, 1)
                 .instant())
         .isEqualTo(heldInstant);
   }

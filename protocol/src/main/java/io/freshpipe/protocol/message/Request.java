@@ -333,6 +333,22 @@ public sealed interface Request {
           timeoutMillis);
     }
 
+    public Read withEvent(ReadEvent newEvent) {
+      return new Read(
+          requestId,
+          partition,
+          view,
+          version,
+          key,
+          minOffset,
+          latest,
+          waitMillis,
+          arguments,
+          newEvent,
+          rank,
+          timeoutMillis);
+    }
+
     public Read withArguments(ReadArguments newArguments) {
       return new Read(
           requestId,
