@@ -68,10 +68,11 @@
       <version>0.9.6</version>
       <scope>runtime</scope>
     </dependency>
+    <!-- 1.12.2 refuses a reference of the form {"type": "Name"}, which registries return. -->
     <dependency>
       <groupId>org.apache.avro</groupId>
       <artifactId>avro</artifactId>
-      <version>1.12.2</version>
+      <version>1.12.1</version>
     </dependency>
     <dependency>
       <groupId>com.google.protobuf</groupId>

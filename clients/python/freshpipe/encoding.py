@@ -44,6 +44,8 @@ def _convert_value(value: object) -> object:
         return float(value)
     if isinstance(value, datetime) and value.utcoffset() is not None:
         return value.isoformat(timespec="milliseconds")
+    if isinstance(value, date) and not isinstance(value, datetime):
+        return value.isoformat()
     if isinstance(value, Decimal) and value.is_finite():
         # A node parses a number in a string, so no digit is lost on the way.
         is_long = value == value.to_integral_value() and abs(value) <= 2**63

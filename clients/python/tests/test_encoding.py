@@ -13,6 +13,11 @@ class DecimalTest(unittest.TestCase):
         self.assertEqual(encode_event(event), '{"amount":9007199254740993,"rate":"0.10"}')
 
 
+class DateTest(unittest.TestCase):
+    def test_is_iso_text(self) -> None:
+        self.assertEqual(encode_event({"day": date(2026, 7, 2)}), '{"day":"2026-07-02"}')
+
+
 @unittest.skipUnless(importlib.util.find_spec("pandas"), "needs pandas, which .ci/run installs")
 class DataFrameTest(unittest.TestCase):
     def test_missing_values_are_null_and_integers_stay_exact(self) -> None:

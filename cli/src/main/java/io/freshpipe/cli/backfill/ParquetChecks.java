@@ -107,7 +107,7 @@ final class ParquetChecks {
                     arena)
                 .asByteBuffer(),
             column,
-            group.numRows());
+            column.maxRepetitionLevel() == 0 ? group.numRows() : chunk.numValues());
       }
     }
   }
@@ -116,10 +116,10 @@ final class ParquetChecks {
    * The library loops on a page that exceeds its chunk, decodes all definition levels as RLE, and
    * pairs the columns' values without comparing their counts.
    */
-  private static void checkPages(ByteBuffer chunk, SchemaNode.PrimitiveNode column, long rowCount)
-      throws IOException {
+  private static void checkPages(
+      ByteBuffer chunk, SchemaNode.PrimitiveNode column, long expectedCount) throws IOException {
     long valueCount = 0;
-    while (valueCount < rowCount && chunk.hasRemaining()) {
+    while (valueCount < expectedCount && chunk.hasRemaining()) {
       ThriftCompactReader reader = new ThriftCompactReader(chunk.slice());
       PageHeader page = PageHeaderReader.read(reader);
       if (page.compressedPageSize() < 0
@@ -139,10 +139,14 @@ final class ParquetChecks {
         }
       }
     }
-    if (valueCount != rowCount) {
+    if (valueCount != expectedCount) {
       throw new IOException(
-          "the Parquet data cannot be decoded: a row group has %d rows, but the pages of column '%s' have %d"
-              .formatted(rowCount, column.name(), valueCount));
+          "the Parquet data cannot be decoded: a row group has %d %s, but the pages of column '%s' have %d"
+              .formatted(
+                  expectedCount,
+                  column.maxRepetitionLevel() == 0 ? "rows" : "values",
+                  column.name(),
+                  valueCount));
     }
   }
 }

@@ -3,7 +3,6 @@ package io.freshpipe.cli.backfill;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.CompressionCodec;
-import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
@@ -14,27 +13,19 @@ import dev.hardwood.schema.SchemaNode;
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.client.InputProperty;
 import io.freshpipe.client.InvalidInputException;
+import io.freshpipe.protocol.record.InputRules;
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the columns and struct members of a Parquet file that the stream names. */
+/** Reads the columns, struct members and map entries of a Parquet file that the stream names. */
 final class ParquetSource implements RowSource {
   // The field keeps the logger, and so its level, from being collected.
   private static final Logger LIBRARY_LOGGER = Logger.getLogger("dev.hardwood");
@@ -50,18 +41,21 @@ final class ParquetSource implements RowSource {
     }
   }
 
-  private record Binding(
-      InputProperty property, Column column, boolean isUnsigned, boolean isLocalInt96) {}
+  /** The entry of a map column that a property names. */
+  private record MapEntry(Column map, InputProperty property) {}
+
+  /** A column that is read. A map may fill several properties, and any other column fills one. */
+  private record Binding(List<InputProperty> properties, Column column, boolean isLocalInt96) {}
 
   private final ParquetFileReader file;
   private final RowReader rows;
   private final List<Binding> bindings = new ArrayList<>();
   private final RowMapper rowMapper;
-  private final int propertyCount;
+  private final InputMapping mapping;
   private long rowCount;
 
   ParquetSource(SourceFile source) throws IOException {
-    this.propertyCount = source.mapping().getProperties().size();
+    this.mapping = source.mapping();
     this.file = openReader(source);
     try {
       boolean isExport =
@@ -73,13 +67,22 @@ final class ParquetSource implements RowSource {
       @Nullable Object[] columns =
           rowMapper.bindColumns(
               indexColumns(file.getFileSchema().getRootNode(), List.of(), source.mapping()));
-      for (InputProperty property : source.mapping().getProperties()) {
-        Object column = columns[property.index()];
-        if (column != null) {
-          bindings.add(bindColumn(property, column, source.path(), groups));
+      Map<Column, List<InputProperty>> propertiesByColumn = new LinkedHashMap<>();
+      for (InputProperty property : mapping.getProperties()) {
+        Object match = columns[property.index()];
+        if (match != null) {
+          propertiesByColumn
+              .computeIfAbsent(findColumn(property, match), _ -> new ArrayList<>())
+              .add(property);
         }
       }
-      ParquetChecks.checkHeap(bindings.stream().map(binding -> binding.column().node()).toList());
+      for (Map.Entry<Column, List<InputProperty>> entry : propertiesByColumn.entrySet()) {
+        bindings.add(bindColumn(entry.getValue(), entry.getKey(), source.path(), groups));
+      }
+      ParquetChecks.checkHeap(
+          bindings.stream()
+              .<SchemaNode>flatMap(binding -> streamLeaves(binding.column().node()))
+              .toList());
       this.rows = file.buildRowReader().projection(createProjection(bindings)).build();
     } catch (IOException | InvalidInputException e) {
       file.close();
@@ -92,7 +95,7 @@ final class ParquetSource implements RowSource {
 
   @Override
   public @Nullable Row readRow() throws IOException {
-    @Nullable Object[] values = new Object[propertyCount];
+    @Nullable Object[] values = new Object[bindings.size()];
     long characterCount = 0;
     try {
       if (!rows.hasNext()) {
@@ -100,13 +103,9 @@ final class ParquetSource implements RowSource {
         return null;
       }
       rows.next();
-      for (Binding binding : bindings) {
-        Object value = readValue(binding.column());
-        values[binding.property().index()] = value;
-        characterCount +=
-            value instanceof String text
-                ? text.length()
-                : value instanceof byte[] bytes ? bytes.length : 0;
+      for (int i = 0; i < values.length; i++) {
+        values[i] = readValue(bindings.get(i));
+        characterCount += ParquetValues.countCharacters(values[i]);
       }
     } catch (RuntimeException e) {
       throw createDecodingError(rowCount, e);
@@ -173,9 +172,12 @@ final class ParquetSource implements RowSource {
       Column column = new Column(structNames, node);
       List<String> path = column.streamPath().toList();
       Object value =
-          node instanceof SchemaNode.GroupNode group && group.isStruct()
-              ? indexColumns(group, path, mapping)
-              : column;
+          switch (node) {
+            case SchemaNode.GroupNode group when group.isStruct() ->
+                indexColumns(group, path, mapping);
+            case SchemaNode.GroupNode group when group.isMap() -> indexEntries(column, mapping);
+            default -> column;
+          };
       if (columnsByName.put(node.name(), value) != null) {
         RowMapper.checkRepeatedColumn(String.join(".", path), mapping);
       }
@@ -183,22 +185,52 @@ final class ParquetSource implements RowSource {
     return columnsByName;
   }
 
-  private Binding bindColumn(InputProperty property, Object match, Path path, List<RowGroup> groups)
-      throws IOException {
-    if (!(match instanceof Column column)
-        || !(column.node() instanceof SchemaNode.PrimitiveNode primitive)
-        || primitive.maxRepetitionLevel() > 0) {
-      throw new IOException(
-          "field '" + property.name() + "' is a scalar, but its column is nested or repeated");
+  /** Returns the entries of {@code map} that properties name, by key; or {@code map} if none. */
+  private static Object indexEntries(Column map, InputMapping mapping) {
+    String prefix = InputRules.normalizeName(String.join(".", map.streamPath().toList()) + ".");
+    int depth = prefix.split("\\.", -1).length;
+    Map<String, Object> entriesByKey = new LinkedHashMap<>();
+    for (InputProperty property : mapping.getProperties()) {
+      if (InputRules.normalizeName(property.name()).startsWith(prefix)) {
+        entriesByKey.put(
+            property.name().split("\\.", depth)[depth - 1], new MapEntry(map, property));
+      }
     }
-    ParquetChecks.checkColumn(path, primitive, groups);
+    return entriesByKey.isEmpty() ? map : entriesByKey;
+  }
+
+  private static Column findColumn(InputProperty property, Object match) throws IOException {
+    return switch (match) {
+      case MapEntry(Column map, _) when map.node().maxRepetitionLevel() == 0 -> map;
+      case Column column
+          when column.node() instanceof SchemaNode.PrimitiveNode primitive
+              && primitive.maxRepetitionLevel() == 0 ->
+          column;
+      default ->
+          throw new IOException(
+              "field '" + property.name() + "' is a scalar, but its column is nested or repeated");
+    };
+  }
+
+  private Binding bindColumn(
+      List<InputProperty> properties, Column column, Path path, List<RowGroup> groups)
+      throws IOException {
+    List<SchemaNode.PrimitiveNode> leaves = streamLeaves(column.node()).toList();
+    for (SchemaNode.PrimitiveNode leaf : leaves) {
+      ParquetChecks.checkColumn(path, leaf, groups);
+    }
     return new Binding(
-        property,
+        properties,
         column,
-        primitive.logicalType() instanceof LogicalType.IntType integer && !integer.isSigned(),
-        primitive.type() == PhysicalType.INT96
+        leaves.stream().anyMatch(leaf -> leaf.type() == PhysicalType.INT96)
             && !Int96Times.isUtc(
                 file.getFileMetaData().keyValueMetadata(), column.streamPath().toList()));
+  }
+
+  private static Stream<SchemaNode.PrimitiveNode> streamLeaves(SchemaNode node) {
+    return node instanceof SchemaNode.GroupNode group
+        ? group.children().stream().flatMap(ParquetSource::streamLeaves)
+        : Stream.of((SchemaNode.PrimitiveNode) node);
   }
 
   /** A projection splits names at dots, so it cannot select a column whose own name has one. */
@@ -214,47 +246,37 @@ final class ParquetSource implements RowSource {
             .toArray(String[]::new));
   }
 
-  private @Nullable Object readValue(Column column) {
+  private @Nullable Object readValue(Binding binding) {
     StructAccessor struct = rows;
-    for (String name : column.structNames()) {
+    for (String name : binding.column().structNames()) {
       struct = struct.getStruct(name);
       if (struct == null) {
         return null;
       }
     }
-    Object value = struct.getValue(column.node().name());
-    // The library replaces invalid UTF-8, so such a string is decoded again from its bytes.
-    return value instanceof String text && text.indexOf('\uFFFD') >= 0
-        ? struct.getBinary(column.node().name())
-        : value;
+    return ParquetValues.copyMember(struct, binding.column().node(), binding.isLocalInt96());
   }
 
-  private @Nullable Object[] convertValues(@Nullable Object[] values) {
-    for (Binding binding : bindings) {
-      int index = binding.property().index();
-      values[index] =
-          switch (values[index]) {
-            case LocalDate date -> date.atStartOfDay();
-            case Instant time when binding.isLocalInt96() ->
-                LocalDateTime.ofInstant(time, ZoneOffset.UTC);
-            case UUID uuid -> uuid.toString();
-            case byte[] bytes -> decodeText(binding.property(), bytes);
-            case Long number when binding.isUnsigned() && number < 0 ->
-                new BigDecimal(Long.toUnsignedString(number));
-            case Integer number when binding.isUnsigned() -> Integer.toUnsignedLong(number);
-            case null, default -> values[index];
-          };
+  /** Returns the values by property index, from {@code cells} by binding index. */
+  private @Nullable Object[] convertValues(@Nullable Object[] cells) {
+    @Nullable Object[] values = new Object[mapping.getProperties().size()];
+    for (int i = 0; i < cells.length; i++) {
+      Binding binding = bindings.get(i);
+      @Nullable Object[] entries =
+          cells[i] instanceof Map<?, ?> map ? matchEntries(binding.column(), map) : null;
+      for (InputProperty property : binding.properties()) {
+        values[property.index()] =
+            ParquetValues.convertValue(
+                property, entries == null ? cells[i] : entries[property.index()]);
+      }
     }
     return rowMapper.completeTypedRow(values);
   }
 
-  /** Impala and older writers store strings as binary with no annotation. */
-  private static String decodeText(InputProperty property, byte[] bytes) {
-    try {
-      return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-    } catch (CharacterCodingException e) {
-      throw new InvalidInputException(
-          property.name() + " has bytes that are not UTF-8; convert the column to UTF-8 text");
-    }
+  /** Each row has its own keys, which match fields as the names in a JSON object do. */
+  private @Nullable Object[] matchEntries(Column column, Map<?, ?> entries) {
+    return mapping
+        .matchNames(Map.of(String.join(".", column.streamPath().toList()), entries))
+        .values();
   }
 }

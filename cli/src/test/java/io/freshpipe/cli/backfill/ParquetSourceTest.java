@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +51,48 @@ final class ParquetSourceTest {
 
     assertThat(readAmounts(file)).containsExactly("5.0");
     assertThat(ImportFixture.readColumn(file, options, "fee.amount")).containsExactly(expectedFee);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      MAP {'x': 9, 'amount': 1} AS fee | 1.0
+      MAP {'Amount': '1.5'} AS "Fee" | 1.5
+      MAP {'amount': 4000000000::UINTEGER} AS fee | 4.0E9
+      MAP {'amount': NULL::INT} AS fee, MAP {'amount': 2} AS other | null
+      MAP {'x': {amount: [2]}} AS fee | null
+      MAP {'amount': 1} AS fee, 2 AS "fee.amount" | 2.0
+      MAP {'amount': 1, 'AMOUNT': 2} AS fee | 1.0
+      """)
+  void mapEntryFillsANestedField(String columns, String expectedFee) throws Exception {
+    assertThat(ImportFixture.readColumn(writeFile("input", columns, 1), options, "fee.amount"))
+        .containsExactly(expectedFee);
+  }
+
+  @Test
+  void eachRowHasItsOwnMapKeys() throws Exception {
+    Path file =
+        writeFile(
+            "input",
+            "[MAP {'amount': range}, MAP {}, NULL, MAP {'x': 0, 'AMOUNT': range}][range % 4 + 1] AS fee",
+            50_000);
+
+    assertThat(ImportFixture.readColumn(file, options, "fee.amount"))
+        .isEqualTo(
+            IntStream.range(0, 50_000)
+                .mapToObj(index -> index % 4 == 0 || index % 4 == 3 ? index + ".0" : "null")
+                .toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DATE, 2026-07-02", "TIME, 12:30:00"})
+  void dateOrTimeIsTextInAStringField(String type, String text) throws Exception {
+    Path file = writeFile("input", type + " '" + text + "' AS note", 1);
+
+    assertThat(ImportFixture.readColumn(file, options, "note")).containsExactly(text);
   }
 
   @ParameterizedTest

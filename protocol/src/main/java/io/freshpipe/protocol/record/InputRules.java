@@ -3,6 +3,11 @@ package io.freshpipe.protocol.record;
 import io.freshpipe.protocol.catalog.FieldType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.TemporalAccessor;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -23,6 +28,16 @@ public final class InputRules {
 
   /** An unquoted number, whose {@code toString} is its text. */
   public interface NumberText {}
+
+  /** A date or a time of day in a format's own encoding. A string field stores its ISO text. */
+  public interface CalendarValue {
+    /**
+     * Returns a {@link LocalDate} or a {@link LocalTime}.
+     *
+     * @throws DateTimeException if the encoded value is out of range
+     */
+    TemporalAccessor toTemporal();
+  }
 
   /**
    * Its message follows "NAME is VALUE, ". It has no stack trace, since a file can cause millions.
@@ -62,6 +77,16 @@ public final class InputRules {
   private static String toText(Object value) throws ConversionException {
     if (value instanceof String text) {
       return text;
+    } else if (value instanceof LocalDate) {
+      return value.toString();
+    } else if (value instanceof LocalTime time) {
+      return DateTimeFormatter.ISO_LOCAL_TIME.format(time);
+    } else if (value instanceof CalendarValue encoded) {
+      try {
+        return toText(encoded.toTemporal());
+      } catch (DateTimeException e) {
+        throw new ConversionException("which is no valid date or time of day");
+      }
     }
     if (isPrimitiveInteger(value)
         || ((value instanceof Number || value instanceof NumberText)

@@ -10,6 +10,10 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigTransformer;
 import org.apache.kafka.common.config.ConfigValue;
 import org.apache.kafka.common.config.SaslConfigs;
 import org.apache.kafka.common.config.types.Password;
@@ -61,6 +65,47 @@ public record KafkaClusterConfig(
   @Override
   public String toString() {
     return "KafkaClusterConfig" + properties.keySet();
+  }
+
+  /**
+   * Returns this cluster with the current values of the placeholders in {@code properties}.
+   *
+   * @throws KafkaException if a config provider fails
+   */
+  public KafkaClusterConfig resolveProperties() {
+    return new KafkaClusterConfig(resolvePlaceholders(properties), registryUrl, registryProperties);
+  }
+
+  /** Returns {@code registryProperties}, with the current values of their placeholders. */
+  public Map<String, String> resolveRegistryProperties() {
+    Map<String, String> resolved;
+    try {
+      resolved = resolvePlaceholders(registryProperties);
+    } catch (KafkaException e) {
+      throw new ConfigException(
+          "the schema_registry_properties of " + registryUrl + " are invalid: " + e.getMessage());
+    }
+    removeLineBreaks(resolved);
+    return resolved;
+  }
+
+  /** The result names no config provider, so that no client resolves a value twice. */
+  private static Map<String, String> resolvePlaceholders(Map<String, String> settings) {
+    Map<String, String> resolved =
+        new TreeMap<>(new AbstractConfig(new ConfigDef(), settings, false).originalsStrings());
+    resolved.keySet().removeIf(name -> name.startsWith(AbstractConfig.CONFIG_PROVIDERS_CONFIG));
+    return resolved;
+  }
+
+  private static boolean hasPlaceholder(String value) {
+    return ConfigTransformer.DEFAULT_PATTERN.matcher(value).find();
+  }
+
+  /** A YAML block scalar ends in a line break, and so do most files. */
+  private static void removeLineBreaks(Map<String, String> registryProperties) {
+    registryProperties.computeIfPresent(
+        BASIC_CREDENTIALS, (_, text) -> text.replaceFirst("\\R++$", ""));
+    registryProperties.computeIfPresent(BEARER_TOKEN, (_, text) -> text.strip());
   }
 
   /**
@@ -126,10 +171,11 @@ public record KafkaClusterConfig(
     Map<String, String> registryProperties = section.getStringMap("schema_registry_properties");
     for (String name : registryProperties.keySet()) {
       if (!name.startsWith("ssl.")
+          && !name.startsWith(AbstractConfig.CONFIG_PROVIDERS_CONFIG)
           && !name.equals(BASIC_CREDENTIALS)
           && !name.equals(BEARER_TOKEN)) {
         throw new ConfigException(
-            "%s.schema_registry_properties has the unknown key '%s'; expected %s, %s or one of Kafka's ssl. settings"
+            "%s.schema_registry_properties has the unknown key '%s'; expected %s, %s or one of Kafka's ssl. and config.providers settings"
                 .formatted(
                     path, name.replaceFirst("(?s)[:=].*", ""), BASIC_CREDENTIALS, BEARER_TOKEN));
       }
@@ -138,10 +184,8 @@ public record KafkaClusterConfig(
     if (locationProblem != null) {
       throw new ConfigException(path + ".schema_registry_properties: " + locationProblem);
     }
-    // A YAML block scalar ends in a line break.
-    registryProperties.computeIfPresent(
-        BASIC_CREDENTIALS, (_, text) -> text.replaceFirst("\\R++$", ""));
-    String token = registryProperties.computeIfPresent(BEARER_TOKEN, (_, text) -> text.strip());
+    removeLineBreaks(registryProperties);
+    String token = registryProperties.get(BEARER_TOKEN);
     if (token != null && !token.matches("[!-~]++")) {
       throw new ConfigException(
           "%s.schema_registry_properties.%s must be printable ASCII, with no space or line break inside"
@@ -168,7 +212,8 @@ public record KafkaClusterConfig(
       throw new ConfigException(path + " requires bootstrap.servers");
     }
     for (ConfigValue value : ConsumerConfig.configDef().validate(properties)) {
-      if (!properties.containsKey(value.name())) {
+      String text = properties.get(value.name());
+      if (text == null) {
         continue;
       }
       if (RESERVED_PROPERTIES.contains(value.name())) {
@@ -176,7 +221,7 @@ public record KafkaClusterConfig(
             "%s must not set %s: a node reads committed records as bytes, and stores their positions itself"
                 .formatted(path, value.name()));
       }
-      if (!value.errorMessages().isEmpty()) {
+      if (!value.errorMessages().isEmpty() && !hasPlaceholder(text)) {
         throw new ConfigException(path + ": " + value.errorMessages().getFirst());
       }
     }

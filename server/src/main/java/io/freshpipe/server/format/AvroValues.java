@@ -24,11 +24,16 @@ final class AvroValues {
   static Object convertInteger(long value, Schema type, BooleanSupplier isEventTime) {
     LogicalType logicalType = type.getLogicalType();
     String typeName = logicalType == null ? type.getProp(CONNECT_NAME) : logicalType.getName();
-    if (logicalType == null && (typeName == null || !isEventTime.getAsBoolean())) {
-      return value;
-    }
     return switch (typeName) {
       case "date" -> LocalDate.ofEpochDay(value).toString();
+      case "io.debezium.time.Date", "org.apache.kafka.connect.data.Date" ->
+          CalendarValues.createDate(value);
+      case "time-millis", "io.debezium.time.Time", "org.apache.kafka.connect.data.Time" ->
+          CalendarValues.createTime(value, /* unitNanos= */ 1_000_000);
+      case "time-micros", "io.debezium.time.MicroTime" ->
+          CalendarValues.createTime(value, /* unitNanos= */ 1000);
+      case "io.debezium.time.NanoTime" -> CalendarValues.createTime(value, /* unitNanos= */ 1);
+      case String _ when logicalType == null && !isEventTime.getAsBoolean() -> value;
       case "timestamp-millis" -> Instant.ofEpochMilli(value);
       case "timestamp-micros", "io.debezium.time.MicroTimestamp" ->
           Instant.EPOCH.plus(value, ChronoUnit.MICROS);

@@ -2,9 +2,9 @@ package io.freshpipe.server.format;
 
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.InputMapping;
-import io.freshpipe.client.NumberLiteral;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamTopic.Format;
+import io.freshpipe.protocol.record.InputRules;
 import io.freshpipe.protocol.rejected.RejectedFormat;
 import java.io.StringWriter;
 import java.nio.ByteBuffer;
@@ -108,7 +108,7 @@ public final class DecodedProperties {
       json.writeEndObject();
     } else if (value instanceof String
         || value instanceof Number
-        || value instanceof NumberLiteral) {
+        || value instanceof InputRules.NumberText) {
       String text = value.toString();
       if (!(value instanceof String) && NUMBER_PATTERN.matcher(text).matches()) {
         json.writeName(name).writeNumber(text);

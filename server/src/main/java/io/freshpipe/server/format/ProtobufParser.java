@@ -18,6 +18,8 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -358,6 +360,23 @@ final class ProtobufParser implements PayloadParser {
         case STRUCT_FILE -> convertJsonMessage(message, heapCounter);
         case "google/protobuf/timestamp.proto" ->
             Instant.ofEpochSecond((Long) getField.apply(1), (Integer) getField.apply(2));
+        case "google/type/date.proto" ->
+            CalendarValues.createMessage(
+                convertMessage(message, heapCounter),
+                () ->
+                    convertDate(
+                        (Integer) getField.apply(1),
+                        (Integer) getField.apply(2),
+                        (Integer) getField.apply(3)));
+        case "google/type/timeofday.proto" ->
+            CalendarValues.createMessage(
+                convertMessage(message, heapCounter),
+                () ->
+                    LocalTime.of(
+                        (Integer) getField.apply(1),
+                        (Integer) getField.apply(2),
+                        (Integer) getField.apply(3),
+                        (Integer) getField.apply(4)));
         case "google/type/decimal.proto" -> getField.apply(1);
         case ProtobufSchemas.CONFLUENT_DECIMAL_FILE ->
             PayloadParser.decodeDecimal(
@@ -367,6 +386,13 @@ final class ProtobufParser implements PayloadParser {
     } catch (DateTimeException | ArithmeticException e) {
       throw new InvalidInputException("invalid Protobuf timestamp: " + e.getMessage());
     }
+  }
+
+  private static LocalDate convertDate(int year, int month, int day) {
+    if (year == 0) {
+      throw new DateTimeException("the date has no year");
+    }
+    return LocalDate.of(year, month, day);
   }
 
   /**

@@ -10,22 +10,27 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.config.ConfigDef;
-import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -45,13 +50,22 @@ final class RegistryClient {
   private static final int MAX_ID_GAP = 1 << 24;
 
   private static final int MAX_CONCURRENT_REQUEST_COUNT = 16;
+  private static final Duration DEFAULT_BACKOFF = Duration.ofSeconds(1);
+  private static final Duration MAX_BACKOFF = Duration.ofMinutes(1);
+
+  /** The context of a qualified subject, such as {@code :.eu:payments-value}. */
+  private static final Pattern CONTEXT_PREFIX = Pattern.compile(":\\.[^:]*+:");
 
   private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUEST_COUNT, true);
-  // The highest id that the registry has returned, or 0.
-  private final AtomicInteger highestId = new AtomicInteger();
+  // The highest ids that the registry has returned.
+  private final Map<String, Integer> highestIdsBySubject = new ConcurrentHashMap<>();
   private final URI url;
   private final HttpClient http;
   private final @Nullable String authorization;
+  private volatile Backoff backoff = new Backoff(System.nanoTime(), "");
+
+  /** The registry has asked for no request before {@code endNanos}. */
+  private record Backoff(long endNanos, String reason) {}
 
   /** The registry itself, and no proxy, has answered that it lacks a schema. */
   static final class MissingSchemaException extends IOException {
@@ -73,11 +87,14 @@ final class RegistryClient {
 
   RegistryClient(URI url, Map<String, String> properties) {
     this.url = url;
-    HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-    try (DefaultSslEngineFactory tls = new DefaultSslEngineFactory()) {
-      tls.configure(new ConfigDef().withClientSslSupport().parse(properties));
-      builder.sslContext(tls.sslContext());
-    } catch (KafkaException e) {
+    // A redirect to another origin is sent without the credentials.
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .followRedirects(HttpClient.Redirect.NORMAL);
+    try {
+      RegistryTls.configureClient(builder, properties);
+    } catch (KafkaException | GeneralSecurityException | IllegalArgumentException e) {
       throw new ConfigException(
           "the schema_registry_properties of " + url + " are invalid: " + e.getMessage());
     }
@@ -95,43 +112,54 @@ final class RegistryClient {
 
   /**
    * Returns the schemas that schema {@code id} needs, each after its references, and then that one.
+   * An id is unique only within a context, which the registry finds by {@code subject}.
    */
-  List<RegisteredSchema> fetchSchemas(int id) throws IOException {
+  List<RegisteredSchema> fetchSchemas(String subject, int id) throws IOException {
     JsonNode schema;
     try {
-      schema = fetchById(id);
+      schema = fetchById(subject, id);
     } catch (MissingSchemaException e) {
-      if (isOutsideSequence(id)) {
+      if (isOutsideSequence(subject, id)) {
         throw new InvalidIdException(e.getMessage() + ", and has assigned no id near that one");
       }
       throw e;
     }
     List<RegisteredSchema> schemas = new ArrayList<>();
-    addSchema("schema-" + id, schema, new HashSet<>(), schemas);
+    addSchema(
+        "schema-" + id, schema, schema.path("subject").asString(""), new HashSet<>(), schemas);
     return schemas;
   }
 
-  private JsonNode fetchById(int id) throws IOException {
-    JsonNode schema = fetchSchema(url.resolve("schemas/ids/" + id));
-    highestId.accumulateAndGet(id, Math::max);
+  private JsonNode fetchById(String subject, int id) throws IOException {
+    String path = "schemas/ids/" + id;
+    JsonNode schema;
+    try {
+      schema = fetchSchema(url.resolve(path + "?subject=" + encodeSubject(subject)));
+    } catch (MissingSchemaException _) {
+      // Producers may name subjects after their records. Confluent's registry then searches the
+      // default context by itself, but others filter by the subject.
+      schema = fetchSchema(url.resolve(path));
+    }
+    highestIdsBySubject.merge(subject, id, Math::max);
     return schema;
   }
 
   /**
-   * Registries assign ids in ascending order from 1 or more. A registry that has returned no schema
-   * may be an empty or a wrong one, so only {@link #MAX_ID_GAP} applies to it.
+   * Each context assigns ids in ascending order from 1 or more. A registry that has returned no
+   * schema for {@code subject} may be an empty or a wrong one, so only {@link #MAX_ID_GAP} applies.
    */
-  private boolean isOutsideSequence(int missingId) throws IOException {
-    int distance = missingId - highestId.get();
+  private boolean isOutsideSequence(String subject, int missingId) throws IOException {
+    int highestId = highestIdsBySubject.getOrDefault(subject, 0);
+    int distance = missingId - highestId;
     if (missingId == 0 || distance > MAX_ID_GAP) {
       return true;
-    } else if (highestId.get() == 0 || distance <= MAX_ID_LAG) {
+    } else if (highestId == 0 || distance <= MAX_ID_LAG) {
       return false;
     }
     // Other topics' schemas may have continued the sequence.
     for (int probeDistance : List.of(MAX_ID_LAG, 64, 1)) {
       try {
-        fetchById(missingId - probeDistance);
+        fetchById(subject, missingId - probeDistance);
         return false;
       } catch (MissingSchemaException _) {
         // A nearer id may exist.
@@ -141,7 +169,11 @@ final class RegistryClient {
   }
 
   private void addSchema(
-      String name, JsonNode schema, Set<String> names, List<RegisteredSchema> schemas)
+      String name,
+      JsonNode schema,
+      String subject,
+      Set<String> names,
+      List<RegisteredSchema> schemas)
       throws IOException {
     for (JsonNode reference : schema.path("references")) {
       String referenceName = reference.path("name").asString("");
@@ -152,25 +184,60 @@ final class RegistryClient {
         throw new IllegalArgumentException(
             "it has more than " + MAX_REFERENCE_COUNT + " references");
       }
-      String subject =
-          URLEncoder.encode(reference.path("subject").asString(""), StandardCharsets.UTF_8)
-              .replace("+", "%20");
+      String referenceSubject = qualifySubject(reference.path("subject").asString(""), subject);
       // A soft-deleted version stays readable for the records that need it.
       String path =
           "subjects/"
-              + subject
+              + encodeSubject(referenceSubject)
               + "/versions/"
               + reference.path("version").asInt(0)
               + "?deleted=true";
-      addSchema(referenceName, fetchSchema(url.resolve(path)), names, schemas);
+      addSchema(referenceName, fetchSchema(url.resolve(path)), referenceSubject, names, schemas);
     }
     schemas.add(
         new RegisteredSchema(
             name, schema.path("schemaType").asString(""), schema.path("schema").asString()));
   }
 
+  /** A reference that names no context is in that of {@code parentSubject}. */
+  private static String qualifySubject(String subject, String parentSubject) {
+    Matcher parentContext = CONTEXT_PREFIX.matcher(parentSubject);
+    return !CONTEXT_PREFIX.matcher(subject).lookingAt() && parentContext.lookingAt()
+        ? parentContext.group() + subject
+        : subject;
+  }
+
+  private static String encodeSubject(String subject) {
+    return URLEncoder.encode(subject, StandardCharsets.UTF_8).replace("+", "%20");
+  }
+
+  /** The header has a number of seconds, or a date. */
+  private static Duration parseRetryAfter(String header) {
+    try {
+      return header.matches("\\d{1,18}")
+          ? Duration.ofSeconds(Long.parseLong(header))
+          : Duration.between(
+              Instant.now(), DateTimeFormatter.RFC_1123_DATE_TIME.parse(header, Instant::from));
+    } catch (DateTimeParseException _) {
+      return DEFAULT_BACKOFF;
+    }
+  }
+
   private JsonNode fetchSchema(URI location) throws IOException {
     HttpResponse<byte[]> response = sendRequest(location);
+    Optional<String> retryAfter = response.headers().firstValue("Retry-After");
+    if (response.statusCode() == 429 || (response.statusCode() == 503 && retryAfter.isPresent())) {
+      long delaySeconds =
+          Math.clamp(
+              parseRetryAfter(retryAfter.orElse("")).toSeconds(),
+              DEFAULT_BACKOFF.toSeconds(),
+              MAX_BACKOFF.toSeconds());
+      String reason =
+          "the schema registry answered with status %d, and is asked again after %d s"
+              .formatted(response.statusCode(), delaySeconds);
+      backoff = new Backoff(System.nanoTime() + TimeUnit.SECONDS.toNanos(delaySeconds), reason);
+      throw new IOException(reason);
+    }
     JsonNode body;
     try {
       body = JsonMapper.shared().readTree(response.body());
@@ -195,6 +262,9 @@ final class RegistryClient {
     requestPermits.acquireUninterruptibly();
     CompletableFuture<HttpResponse<byte[]>> response = new CompletableFuture<>();
     try {
+      if (System.nanoTime() - backoff.endNanos() < 0) {
+        throw new IOException(backoff.reason());
+      }
       if (authorization != null) {
         request.header("Authorization", authorization);
       }

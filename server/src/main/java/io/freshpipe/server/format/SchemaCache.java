@@ -29,7 +29,9 @@ final class SchemaCache<T> {
   private final StreamTopic.Format format;
   private final Function<List<RegisteredSchema>, T> compiler;
   // In access order.
-  private final LinkedHashMap<Integer, Entry<T>> entries = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<Key, Entry<T>> entries = new LinkedHashMap<>(16, 0.75f, true);
+
+  private record Key(String subject, int id) {}
 
   private enum Cause {
     NO_ANSWER,
@@ -59,16 +61,16 @@ final class SchemaCache<T> {
   }
 
   /**
-   * Returns a schema.
+   * Returns the schema that has {@code id} in the context of {@code subject}.
    *
    * @throws SchemaPendingException until the registry has returned a usable one
    * @throws InvalidInputException if {@code id} is not from the registry's sequence
    */
-  synchronized T getSchema(int id) {
+  synchronized T getSchema(String subject, int id) {
     if (id < 0) {
       throw new InvalidInputException("the schema id " + id + " is negative");
     }
-    Entry<T> entry = entries.computeIfAbsent(id, _ -> new Entry<>());
+    Entry<T> entry = entries.computeIfAbsent(new Key(subject, id), _ -> new Entry<>());
     if (entries.size() > MAX_ENTRY_COUNT) {
       entries.pollFirstEntry();
     }
@@ -87,7 +89,8 @@ final class SchemaCache<T> {
     }
     if (entry.fetch.isDone()) {
       entry.fetch =
-          CompletableFuture.runAsync(() -> fetchSchema(id, entry), Thread::startVirtualThread);
+          CompletableFuture.runAsync(
+              () -> fetchSchema(subject, id, entry), Thread::startVirtualThread);
     }
     // Under JSON, only an invalid value needs its schema, so no answer makes that value readable.
     boolean isUnusable =
@@ -95,9 +98,9 @@ final class SchemaCache<T> {
     throw new SchemaPendingException(failure.message(), entry.fetch, isUnusable ? id : null);
   }
 
-  private void fetchSchema(int id, Entry<T> entry) {
+  private void fetchSchema(String subject, int id, Entry<T> entry) {
     try {
-      List<RegisteredSchema> schemas = registry.fetchSchemas(id);
+      List<RegisteredSchema> schemas = registry.fetchSchemas(subject, id);
       String type = schemas.getLast().type();
       if (!type.isEmpty() && !type.equals(format.name())) {
         throw new IllegalArgumentException("its type is " + type);

@@ -32,18 +32,21 @@ public final class ValueDecoder {
   /** A zero byte and a schema id. */
   private static final int PREFIX_BYTES = 1 + Integer.BYTES;
 
-  private final Map<String, Registry> registriesByCluster = new HashMap<>();
+  private final Map<String, Registry> registriesByCluster;
+  private final Function<StreamSchema, String> getTopicName;
   private final Map<String, InputMapping> mappingsByStream = new ConcurrentHashMap<>();
 
   private record Registry(
       SchemaCache<Boolean> json, SchemaCache<Schema> avro, SchemaCache<ProtobufParser> protobuf) {}
 
+  /** Creates a decoder for the Kafka port, whose topics have the names of the streams. */
   public ValueDecoder(Map<String, KafkaClusterConfig> clusters) {
+    this(new HashMap<>(), StreamSchema::name);
     clusters.forEach(
         (name, cluster) -> {
           if (cluster.registryUrl() != null) {
             RegistryClient client =
-                new RegistryClient(cluster.registryUrl(), cluster.registryProperties());
+                new RegistryClient(cluster.registryUrl(), cluster.resolveRegistryProperties());
             registriesByCluster.put(
                 name,
                 new Registry(
@@ -55,6 +58,17 @@ public final class ValueDecoder {
                         schemas -> new ProtobufParser(ProtobufSchemas.buildFile(schemas)))));
           }
         });
+  }
+
+  private ValueDecoder(
+      Map<String, Registry> registriesByCluster, Function<StreamSchema, String> getTopicName) {
+    this.registriesByCluster = registriesByCluster;
+    this.getTopicName = getTopicName;
+  }
+
+  /** Returns a decoder for the topics that streams read, which shares this one's schemas. */
+  public ValueDecoder createTopicDecoder() {
+    return new ValueDecoder(registriesByCluster, stream -> stream.getTopic().name());
   }
 
   /**
@@ -137,7 +151,7 @@ public final class ValueDecoder {
   private void checkJsonFormat(StreamSchema stream, ByteBuffer value) {
     Registry registry = registriesByCluster.get(stream.getTopic().cluster());
     if (registry != null && value.remaining() > PREFIX_BYTES) {
-      registry.json().getSchema(value.getInt(value.position() + 1));
+      registry.json().getSchema(getSubject(stream), value.getInt(value.position() + 1));
     }
   }
 
@@ -158,13 +172,18 @@ public final class ValueDecoder {
     }
     return stream.getTopic().format() == Format.AVRO
         ? new AvroParser(
-            registry.avro().getSchema(schemaId),
+            registry.avro().getSchema(getSubject(stream), schemaId),
             name -> getMapping(stream).findMatchedName(name),
             stream.eventTimeField())
         : registry
             .protobuf()
-            .getSchema(schemaId)
+            .getSchema(getSubject(stream), schemaId)
             .withValuePaths(getMapping(stream).getProperties());
+  }
+
+  /** Returns the subject that the registry's serializers use by default. */
+  private String getSubject(StreamSchema stream) {
+    return getTopicName.apply(stream) + "-value";
   }
 
   @SuppressWarnings("ReferenceEquality") // Comparing all fields would cost more than decoding.

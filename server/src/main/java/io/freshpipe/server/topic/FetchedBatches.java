@@ -10,10 +10,12 @@ import java.util.TreeMap;
 import java.util.stream.StreamSupport;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.CloseableIterator;
 
 /**
  * Intercepts the batches that one consumer reads, to limit the bytes of a poll, and to separate
@@ -85,9 +87,9 @@ final class FetchedBatches {
   }
 
   private RecordBatch wrapBatch(int partition, RecordBatch original) {
-    // The message formats before Kafka 0.11 have no transactions, and no streaming reader.
     if (!(original instanceof DefaultRecordBatch batch)) {
-      return original;
+      return overrideMethod(
+          RecordBatch.class, original, "streamingIterator", _ -> readLegacyBatch(original));
     }
     if (batch.countOrNull() == batch.nextOffset() - batch.baseOffset()) {
       getCompleteBatches(partition).put(batch.baseOffset(), batch.nextOffset());
@@ -100,6 +102,24 @@ final class FetchedBatches {
             "streamingIterator",
             arguments ->
                 new RecordStream(batch, (BufferSupplier) arguments[0], this::reserveBytes));
+  }
+
+  /** The message formats before Kafka 0.11 have no transactions, and no streaming reader. */
+  private CloseableIterator<Record> readLegacyBatch(RecordBatch batch) {
+    return CloseableIterator.wrap(
+        StreamSupport.stream(batch.spliterator(), false)
+            .<Record>map(
+                record ->
+                    new BoundedRecord(
+                        record.offset(),
+                        record.timestamp(),
+                        record.sizeInBytes(),
+                        record.valueSize(),
+                        byteCount -> {
+                          reserveBytes(byteCount);
+                          return record.value().slice().limit(byteCount);
+                        }))
+            .iterator());
   }
 
   /**

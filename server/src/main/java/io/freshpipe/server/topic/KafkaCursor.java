@@ -71,7 +71,11 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
     try {
       fetch = getConsumer().pollRecords(newestView, timeout);
     } catch (OffsetOutOfRangeException e) {
-      throw new MissingPositionException(findNewOffsets(e));
+      Map<Integer, Long> newOffsets = findNewOffsets(e);
+      if (newOffsets.isEmpty()) {
+        return List.of();
+      }
+      throw new MissingPositionException(newOffsets);
     }
     List<Entry> entries = new ArrayList<>(fetch.numRecords());
     for (List<ConsumerRecord<byte[], byte[]>> records : fetch.records().values()) {
@@ -83,7 +87,7 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
                 record.leaderEpoch().orElse(TopicPosition.NO_EPOCH),
                 record.timestamp(),
                 record.value(),
-                /* isOversized= */ record.key() != null,
+                BoundedRecord.isOversized(record),
                 advanceOffset(record.partition(), record.offset(), record.offset() + 1)));
       }
     }
@@ -146,18 +150,31 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
         });
   }
 
+  /** Returns where to continue in the partitions whose positions Kafka no longer has. */
   private Map<Integer, Long> findNewOffsets(OffsetOutOfRangeException failure) {
+    Map<TopicPartition, Long> minOffsets = new HashMap<>();
+    failure
+        .offsetOutOfRangePartitions()
+        .forEach(
+            (partition, offset) -> {
+              if (!(failure instanceof LogTruncationException truncation)) {
+                minOffsets.put(partition, 0L);
+              } else if (truncation.divergentOffsets().containsKey(partition)) {
+                minOffsets.put(partition, truncation.divergentOffsets().get(partition).offset());
+              } else {
+                // The leader's epoch is at least the position's, so it finds no end of that epoch
+                // only if it keeps none, as with the message formats before Kafka 0.11.
+                getConsumer().seekTo(partition, offset, Optional.empty());
+              }
+            });
     Map<Integer, Long> newOffsets = new HashMap<>();
     getConsumer()
-        .fetchStartOffsets(failure.partitions())
-        .forEach((partition, start) -> newOffsets.put(partition.partition(), start));
-    if (failure instanceof LogTruncationException truncation) {
-      truncation
-          .divergentOffsets()
-          .forEach(
-              (partition, divergence) ->
-                  newOffsets.merge(partition.partition(), divergence.offset(), Math::max));
-    }
+        .fetchStartOffsets(minOffsets.keySet())
+        .forEach(
+            (partition, start) ->
+                newOffsets.put(
+                    partition.partition(),
+                    Math.max(start, minOffsets.getOrDefault(partition, 0L))));
     return newOffsets;
   }
 }

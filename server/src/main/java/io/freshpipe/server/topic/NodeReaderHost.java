@@ -19,6 +19,7 @@ import io.freshpipe.protocol.message.SourceProgress;
 import io.freshpipe.protocol.rejected.RejectedRecord;
 import io.freshpipe.server.format.DecodedProperties;
 import io.freshpipe.server.format.SchemaPendingException;
+import io.freshpipe.server.format.ValueDecoder;
 import io.freshpipe.server.kafka.InvalidRecordSearch;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -46,6 +47,7 @@ final class NodeReaderHost implements ReaderHost {
 
   private final StreamSchema stream;
   private final TopicReaders.Services services;
+  private final ValueDecoder decoder;
   private final FreshpipeClient client;
   private final AtomicInteger failedStoreCount = new AtomicInteger();
   private final Set<Integer> progressingPartitions = ConcurrentHashMap.newKeySet();
@@ -57,6 +59,7 @@ final class NodeReaderHost implements ReaderHost {
   NodeReaderHost(StreamSchema stream, TopicReaders.Services services) {
     this.stream = stream;
     this.services = services;
+    decoder = services.backend().getDecoder().createTopicDecoder();
     client = services.client();
   }
 
@@ -104,14 +107,8 @@ final class NodeReaderHost implements ReaderHost {
     parserBytes = 0;
     unpaidNanos += value.length * DECODING_NANOS_PER_BYTE;
     try {
-      return services
-          .backend()
-          .getDecoder()
-          .decodeValue(
-              getCurrentStream(),
-              ByteBuffer.wrap(value),
-              this::countParserBytes,
-              this::encodeEvent);
+      return decoder.decodeValue(
+          getCurrentStream(), ByteBuffer.wrap(value), this::countParserBytes, this::encodeEvent);
     } catch (InvalidInputException e) {
       return EncodedEvent.createInvalid(String.valueOf(e.getMessage()));
     }
@@ -119,7 +116,7 @@ final class NodeReaderHost implements ReaderHost {
 
   @Override
   public void prefetchSchema(byte[] value) {
-    services.backend().getDecoder().prefetchSchema(getCurrentStream(), ByteBuffer.wrap(value));
+    decoder.prefetchSchema(getCurrentStream(), ByteBuffer.wrap(value));
   }
 
   @Override
@@ -292,7 +289,7 @@ final class NodeReaderHost implements ReaderHost {
     String reason =
         DecodedProperties.appendProperties(
             String.valueOf(record.event().getError()),
-            services.backend().getDecoder(),
+            decoder,
             getCurrentStream(),
             ByteBuffer.wrap(record.value()),
             this::countParserBytes);

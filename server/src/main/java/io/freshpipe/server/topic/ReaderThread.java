@@ -5,6 +5,7 @@ import io.freshpipe.core.topic.TopicReaderStatus;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.SourcePart;
+import io.freshpipe.server.config.ConfigException;
 import io.freshpipe.server.config.KafkaClusterConfig;
 import io.freshpipe.server.process.FatalErrors;
 import java.util.Map;
@@ -30,6 +31,7 @@ final class ReaderThread {
   private final StreamSchema stream;
   private final SourcePart part;
   private final @Nullable KafkaClusterConfig cluster;
+  private @Nullable KafkaClusterConfig resolvedCluster;
   private final NodeReaderHost host;
   private final LongSupplier bufferBytes;
   private volatile TopicReaderStatus status;
@@ -82,20 +84,24 @@ final class ReaderThread {
               "node.yaml has no kafka_clusters." + stream.getTopic().cluster() + ".properties"));
       return;
     }
-    String settingProblem = cluster.findSettingProblem();
-    if (settingProblem != null) {
-      publishStatus(status.withProblem(settingProblem));
-      return;
-    }
-    Map<String, Object> properties =
-        KafkaCursor.createProperties(cluster, "freshpipe-" + stream.name() + "-" + part.index());
     String topic = stream.getTopic().name();
     while (!isStopped) {
-      try (KafkaBrokers brokers = new KafkaBrokers(new ConsumerConfig(properties), topic);
-          KafkaCursor cursor = new KafkaCursor(properties, topic);
-          KafkaCursor gapCursor = new KafkaCursor(properties, topic)) {
-        host.awaitCatalog();
-        runReader(brokers, cursor, gapCursor);
+      try {
+        // A config provider's secret may have been rotated since the last attempt.
+        resolvedCluster = cluster.resolveProperties();
+        String settingProblem = resolvedCluster.findSettingProblem();
+        if (settingProblem != null) {
+          throw new ConfigException(settingProblem);
+        }
+        Map<String, Object> properties =
+            KafkaCursor.createProperties(
+                resolvedCluster, "freshpipe-" + stream.name() + "-" + part.index());
+        try (KafkaBrokers brokers = new KafkaBrokers(new ConsumerConfig(properties), topic);
+            KafkaCursor cursor = new KafkaCursor(properties, topic);
+            KafkaCursor gapCursor = new KafkaCursor(properties, topic)) {
+          host.awaitCatalog();
+          runReader(brokers, cursor, gapCursor);
+        }
       } catch (RuntimeException e) {
         // Whatever Kafka's client throws, the node must go on serving.
         publishStatus(status.withProblem(describeFailure(e)));
@@ -145,10 +151,10 @@ final class ReaderThread {
   private void publishStatus(TopicReaderStatus readerStatus) {
     String problem = readerStatus.problem();
     TopicReaderStatus newStatus =
-        problem == null || cluster == null
+        problem == null || resolvedCluster == null
             ? readerStatus
             : readerStatus.withProblem(
-                cluster.redactSecrets(problem), readerStatus.unusableSchemaId());
+                resolvedCluster.redactSecrets(problem), readerStatus.unusableSchemaId());
     if (newStatus.problem() != null && status.problem() == null) {
       LOGGER.warn(
           "Topic {} of stream {}: {}", newStatus.topic(), newStatus.stream(), newStatus.problem());

@@ -319,7 +319,7 @@ final class TopicReader {
   private EncodedEvent decodeValue(TopicCursor.Entry entry, byte[] value) {
     if (entry.isOversized()) {
       return EncodedEvent.createInvalid(
-          "the value exceeds the limit of " + RecordStream.MAX_VALUE_BYTES + " bytes");
+          "the value exceeds the limit of " + BoundedRecord.MAX_VALUE_BYTES + " bytes");
     }
     try {
       return host.decodeValue(value);

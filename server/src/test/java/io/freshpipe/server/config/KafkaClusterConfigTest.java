@@ -3,9 +3,14 @@ package io.freshpipe.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.config.provider.FileConfigProvider;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.dataformat.yaml.YAMLMapper;
@@ -47,6 +52,33 @@ class KafkaClusterConfigTest {
         .contains("sasl.jaas.config")
         .doesNotContain("secret");
     assertThat(parseJaasConfig("Module required password=\"a\";").findSettingProblem()).isNull();
+  }
+
+  @Test
+  void resolvesPlaceholdersBeforeTheChecks(@TempDir Path directory) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("kafka.properties"),
+            "protocol=SASL_SSL\njaas=Module required password=\"secret\";\ntoken=t\n");
+    KafkaClusterConfig cluster =
+        parseCluster(
+            """
+            {properties: {PROVIDER, bootstrap.servers: k, security.protocol: '${file:PATH:protocol}',
+               sasl.jaas.config: '${file:PATH:jaas}'},
+             schema_registry_url: http://registry,
+             schema_registry_properties: {PROVIDER, bearer.auth.token: '${file:PATH:token}'}}
+            """
+                .replace(
+                    "PROVIDER",
+                    "config.providers: file, config.providers.file.class: "
+                        + FileConfigProvider.class.getName())
+                .replace("PATH", file.toString()));
+
+    KafkaClusterConfig resolved = cluster.resolveProperties();
+    assertThat(resolved.properties()).containsEntry("security.protocol", "SASL_SSL");
+    assertThat(resolved.findSettingProblem()).isNull();
+    assertThat(resolved.redactSecrets("wrong secret")).isEqualTo("wrong [hidden]");
+    assertThat(cluster.resolveRegistryProperties()).isEqualTo(Map.of("bearer.auth.token", "t"));
   }
 
   @Test

@@ -3,6 +3,8 @@ package io.freshpipe.server.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.record.InputRules;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -26,6 +28,7 @@ import org.apache.avro.io.EncoderFactory;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AvroParserTest {
@@ -151,6 +154,24 @@ class AvroParserTest {
                 new byte[] {6},
                 "event_time"))
         .containsEntry("v", 3L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "connect.name, io.debezium.time.Date, 1970-01-04",
+    "connect.name, org.apache.kafka.connect.data.Date, 1970-01-04",
+    "connect.name, io.debezium.time.Time, 00:00:00.003",
+    "connect.name, io.debezium.time.NanoTime, 00:00:00.000000003",
+    "logicalType, time-millis, 00:00:00.003"
+  })
+  void dateOrTimeIsTextInAStringField(String attribute, String name, String expectedText)
+      throws InputRules.ConversionException {
+    Object value =
+        parseField("'type': {'type': 'int', '%s': '%s'}".formatted(attribute, name), new byte[] {6})
+            .get("v");
+
+    assertThat(InputRules.convertValue(FieldType.STRING, value)).isEqualTo(expectedText);
+    assertThat(InputRules.convertValue(FieldType.LONG, value)).isEqualTo(3L);
   }
 
   @Test

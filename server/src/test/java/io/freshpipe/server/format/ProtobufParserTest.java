@@ -13,6 +13,8 @@ import com.google.type.Money;
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.record.InputRules;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -334,6 +336,25 @@ class ProtobufParserTest {
     assertThat(parseBytes(schema, 4, 0, 2, 0x08, 1)).isEqualTo(Map.of("first", 1));
     assertThat(parseBytes(schema, 4, 0, 2, 0x10, 1)).isEqualTo(Map.of("second", 1));
     assertThat(parseBytes(schema, 4, 0, 4, 0x10, 1)).isEqualTo(Map.of("second", 1));
+  }
+
+  @Test
+  void dateOrTimeIsTextInAStringField() throws InputRules.ConversionException {
+    String schema =
+        """
+        syntax = "proto3"; import "google/type/date.proto"; import "google/type/timeofday.proto";
+        message M { google.type.Date date = 1; google.type.TimeOfDay time = 2; }
+        """;
+    Map<String, Object> event =
+        parseBytes(schema, 0, 0x0a, 7, 0x08, 0xea, 0x0f, 0x10, 7, 0x18, 2, 0x12, 2, 0x08, 12);
+
+    assertThat(InputRules.convertValue(FieldType.STRING, event.get("date")))
+        .isEqualTo("2026-07-02");
+    assertThat(InputRules.convertValue(FieldType.STRING, event.get("time"))).isEqualTo("12:00:00");
+    assertThat(event.get("date")).isEqualTo(Map.of("year", 2026, "month", 7, "day", 2));
+    Object partialDate = parseBytes(schema, 0, 0x0a, 4, 0x10, 7, 0x18, 2).get("date");
+    assertThatThrownBy(() -> InputRules.convertValue(FieldType.STRING, partialDate))
+        .hasMessageContaining("no valid date");
   }
 
   private static Map<String, Object> parseBytes(String schema, int... bytes) {

@@ -142,6 +142,48 @@ class ValueDecoderTest {
   }
 
   @Test
+  void findsASchemaAndItsReferencesInTheContextOfTheTopic() {
+    String otherSchema = SCHEMA.replace("\"c\"", "\"fee\"");
+    registerSchema(7, otherSchema);
+    responsesByPath.put("/subjects/r/versions/1?deleted=true", Map.of("schema", otherSchema));
+    responsesByPath.put("/subjects/%3A.eu%3Ar/versions/1?deleted=true", Map.of("schema", SCHEMA));
+    responsesByPath.put(
+        "/schemas/ids/7?subject=payments-value",
+        Map.of(
+            "subject",
+            ":.eu:payments-value",
+            "schema",
+            "[\"R\"]",
+            "references",
+            List.of(Map.of("name", "R", "subject", "r", "version", 1))));
+
+    // The Kafka port's topic has the stream's name, whose subject is in the default context.
+    assertThat(decodeRecord("avro", 7)).endsWith("value null");
+    decoder = decoder.createTopicDecoder();
+    assertThat(decodeValue("avro", new byte[] {0, 0, 0, 0, 7, 0, 2})).isEqualTo(VALID);
+  }
+
+  @Test
+  void idOfAnotherContextIsNotComparedWithThisSequence() {
+    registerSchema(1, SCHEMA);
+    assertThat(decodeRecord("avro", 1)).isEqualTo(VALID);
+    decoder = decoder.createTopicDecoder();
+    assertThat(decodeRecord("avro", 100_001)).startsWith("waits: ");
+  }
+
+  @Test
+  void readsANamedTypeInAnObject() {
+    registerSchema(
+        1,
+        """
+        {"type": "record", "name": "R", "fields": [{"name": "c", "type": "int"},
+          {"name": "a", "type": {"type": "record", "name": "Address", "fields": []}},
+          {"name": "b", "type": {"type": "Address"}}]}
+        """);
+    assertThat(decodeRecord("avro", 1)).isEqualTo(VALID);
+  }
+
+  @Test
   void quotesNoTokenThatTheHttpClientRefuses() {
     decoder = createDecoder(Map.of(KafkaClusterConfig.BEARER_TOKEN, "secret\n"));
     assertThat(decodeRecord("avro", 1)).startsWith("waits: ").doesNotContain("secret");
@@ -324,7 +366,7 @@ class ValueDecoderTest {
   private static StreamSchema createStream(String format) {
     return PipelineCompiler.apply(
             Catalog.EMPTY,
-            "streams: {s: {retention: 1d, fields: {c: long, shop.id: string}, keys: {card: c}, topic: {cluster: main, name: s, format: "
+            "streams: {s: {retention: 1d, fields: {c: long, shop.id: string}, keys: {card: c}, topic: {cluster: main, name: payments, format: "
                 + format
                 + "}}}",
             0)

@@ -35,14 +35,14 @@ class FetchedBatchesTest {
             MemoryRecords.withRecords(
                 Compression.of(compression).build(),
                 new SimpleRecord(
-                    5, new byte[9], new byte[RecordStream.MAX_VALUE_BYTES + 1], headers),
+                    5, new byte[9], new byte[BoundedRecord.MAX_VALUE_BYTES + 1], headers),
                 new SimpleRecord(6, new byte[9], null, headers),
                 new SimpleRecord(new byte[FetchedBatches.TARGET_POLL_BYTES]),
                 new SimpleRecord(4, new byte[9], new byte[] {1, 2}, headers)));
     Iterator<Record> records = batch.streamingIterator(BufferSupplier.NO_CACHING);
 
     Record oversized = records.next();
-    assertThat(oversized.key()).isNotNull();
+    assertThat(oversized.headers()).isNotEmpty();
     assertThat(oversized.value().remaining()).isLessThan(FetchedBatches.TARGET_POLL_BYTES);
     assertThat(records.next().value()).isNull();
     assertThat(records.next().value().remaining()).isEqualTo(FetchedBatches.TARGET_POLL_BYTES);
@@ -50,7 +50,7 @@ class FetchedBatchesTest {
     assertThatThrownBy(last::value).isInstanceOf(KafkaException.class);
 
     batches.startPoll(Map.of(0, 3L));
-    assertThat(last.key()).isNull();
+    assertThat(last.headers()).isEmpty();
     assertThat(last.value()).isEqualTo(ByteBuffer.wrap(new byte[] {1, 2}));
     assertThat(List.of(last.offset(), last.timestamp())).containsExactly(3L, 4L);
     assertThat(records.hasNext()).isFalse();

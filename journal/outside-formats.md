@@ -1,0 +1,16 @@
+# Outside formats and services
+
+An independent tester (a model) ran 21 public bug reports of other consumers against 0.4.0. The project's tests had one broker release, one registry and files from two writers, so each of these passed them.
+
+## Causes
+
+| symptom | cause | choice |
+| --- | --- | --- |
+| Keyed records in a format before Kafka 0.11 were invalid. | The reader used a record's key to mean "oversized", and hid real keys only in the current format. | Every format passes through `BoundedRecord`, and a header carries the mark. |
+| Such a topic on Kafka 2.8 "was truncated". | That broker keeps no leader epochs, and Kafka's consumer takes "undefined" for a truncation. | A request names a leader epoch that is at least the position's, so a leader with epochs always finds its end. "Undefined" therefore skips the check. |
+| Another context's schema decoded the records. | Ids were taken to be unique in a registry. | The subject is part of the request, of the cache's key and of the rule for impossible ids. References inherit their parent's context. A second request without the subject serves registries that filter by it. |
+| Debezium's date was `20636`, and Parquet's was rejected. | Each parser chose one form before the field's type was known. | A `CalendarValue` has both forms, and the input rules choose. Always converting to text would have rejected the `long` fields that work today. |
+| A Parquet map's entries were null. | Columns were bound once for each file, and a map's names differ by row. | The map is copied, and matched by the rules for a JSON object. |
+| `{"type": "Address"}` stopped a topic. | Avro 1.12.2 refuses that form. | 1.12.1. Rewriting schemas would need a second parser. |
+| A config provider was refused. | Settings were checked before their placeholders were resolved. | They are resolved first, so the resolved secrets are also redacted. |
+| The registry's client ignored a TLS setting, redirects and `Retry-After`. | Only Kafka's `SSLContext` was used, and the JDK's client always checks host names. | Its own trust manager, for an empty algorithm. Refusing the setting would have stopped upgraded nodes that have it. |
