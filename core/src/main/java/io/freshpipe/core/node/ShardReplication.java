@@ -130,6 +130,11 @@ final class ShardReplication implements RaftHost {
   }
 
   @Override
+  public void requestUnpacedFlush() {
+    pacer.requestUrgentFlush();
+  }
+
+  @Override
   public void countTransfer(TransferReason reason) {
     transferCounts.merge(reason, 1L, Long::sum);
   }

@@ -89,8 +89,9 @@ final class Election {
   }
 
   void onLeaderContact(FrameStamp stamp) {
-    timer.startElectionTimeout(stamp.receivedNanos());
-    isLeaderSlow = stamp.computeRoundTripNanos() > SLOW_LEADER_NANOS;
+    long pacingNanos = host.getHeartbeats().getLink(stamp.senderId()).getPeerPacingNanos();
+    timer.startElectionTimeout(stamp.receivedNanos() + pacingNanos);
+    isLeaderSlow = stamp.computeRoundTripNanos() > SLOW_LEADER_NANOS + pacingNanos;
     if (!isLeaderSlow && !isPeerCutOff(stamp.receivedNanos())) {
       cancelCampaign();
     }
@@ -286,6 +287,7 @@ final class Election {
 
   private void runWhenVoteDurable(Runnable action) {
     unsyncedVoteCount++;
+    host.requestUnpacedFlush();
     storage.runWhenDurable(
         () -> {
           unsyncedVoteCount--;
@@ -303,5 +305,6 @@ final class Election {
 
   private void sendMessage(int peerId, RaftMessage message) {
     host.sendMessage(peerId, storage.getGroupId(), message);
+    host.requestUnpacedFlush();
   }
 }

@@ -127,12 +127,20 @@ final class FollowerProgress {
     return link.isPeerFaster();
   }
 
+  boolean hasSpareCapacity(long nowNanos) {
+    return link.computeSpareLeadershipCount(nowNanos) > 0;
+  }
+
+  long getPacingNanos() {
+    return link.getPeerPacingNanos();
+  }
+
   long getUnresponsiveNanos(long nowNanos) {
     return nowNanos - Math.max(waitStartNanos, repliedNanos);
   }
 
   boolean wasLinkSilentAt(long nanos) {
-    return nanos - link.getReceivedNanos() >= RESPONSIVE_NANOS;
+    return nanos - link.getReceivedNanos() >= RESPONSIVE_NANOS + getPacingNanos();
   }
 
   /** Returns whether the node's heartbeats have arrived without a gap since {@code sinceNanos}. */
@@ -141,7 +149,7 @@ final class FollowerProgress {
   }
 
   boolean isResponsive(long nowNanos) {
-    return reply != null && nowNanos - repliedNanos < RESPONSIVE_NANOS;
+    return reply != null && nowNanos - repliedNanos < RESPONSIVE_NANOS + getPacingNanos();
   }
 
   /** Returns the reported eligibility; a silent follower counts as stalled. */

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Replication from one leader in one term: storing its entries, and replying. */
 final class FollowerState {
-  private final int leaderId;
+  private final HeartbeatLink link;
   private final HeartbeatLink.Attachment attachment;
   private final GroupStorage storage;
   private final RaftLog log;
@@ -35,7 +35,7 @@ final class FollowerState {
       GroupStorage storage,
       RaftListener listener,
       BooleanSupplier hasRecentPreVote) {
-    leaderId = link.peerId;
+    this.link = link;
     attachment = link.new Attachment();
     this.storage = storage;
     this.log = storage.getLog();
@@ -44,7 +44,11 @@ final class FollowerState {
   }
 
   int getLeaderId() {
-    return leaderId;
+    return link.peerId;
+  }
+
+  long getLeaderPacingNanos() {
+    return link.getPeerPacingNanos();
   }
 
   long getVerifiedIndex() {
@@ -217,7 +221,7 @@ final class FollowerState {
         "group "
             + storage.getGroupId()
             + ": the log of leader "
-            + leaderId
+            + link.peerId
             + " "
             + leaderLogState
             + ", but this replica has committed index "

@@ -16,6 +16,7 @@ import io.freshpipe.protocol.ByteWriter;
  *     leading, or is in its {@link LeadershipBackoff}
  * @param isWarmingUp whether the sender has started too recently to take over a peer's load
  * @param isLosingPackets whether many of the sender's packets to the receiver are lost
+ * @param load an optional field, which release 0.4.0 does not send
  */
 public record Heartbeat(
     long sequence,
@@ -25,7 +26,22 @@ public record Heartbeat(
     boolean defersLeadership,
     boolean requestsAnswer,
     boolean isWarmingUp,
-    boolean isLosingPackets) {
+    boolean isLosingPackets,
+    Load load) {
+  private static final int LOAD_TAG = 1;
+
+  /**
+   * The effects of the sender's load.
+   *
+   * @param spareLeadershipCount the sender's {@link LeadershipCapacity#computeSpareCount}
+   * @param pacingIntervalMillis the time for which the sender may hold a message back
+   * @param pacedEchoNanos a reading of the receiver's clock, plus the time for which pacing has
+   *     held back its echo; or 0
+   */
+  record Load(int spareLeadershipCount, int pacingIntervalMillis, long pacedEchoNanos) {
+    static final Load UNKNOWN = new Load(Integer.MAX_VALUE, 0, 0);
+  }
+
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(sequence);
     writer.writeVarLong(gapCount);
@@ -35,6 +51,13 @@ public record Heartbeat(
     writer.writeBoolean(requestsAnswer);
     writer.writeBoolean(isWarmingUp);
     writer.writeBoolean(isLosingPackets);
+    writer.writeField(
+        LOAD_TAG,
+        () -> {
+          writer.writeVarLong(load.spareLeadershipCount());
+          writer.writeVarLong(load.pacingIntervalMillis());
+          writer.writeVarLong(load.pacedEchoNanos());
+        });
   }
 
   public static Heartbeat readFrom(ByteReader reader) {
@@ -46,6 +69,9 @@ public record Heartbeat(
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
-        reader.readBoolean());
+        reader.readBoolean(),
+        reader.seekField(LOAD_TAG)
+            ? new Load(reader.readVarInt(), reader.readVarInt(), reader.readVarLong())
+            : Load.UNKNOWN);
   }
 }

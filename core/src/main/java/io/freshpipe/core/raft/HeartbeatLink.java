@@ -21,6 +21,9 @@ final class HeartbeatLink {
   private static final long MAX_POLL_INTERVAL_NANOS =
       Heartbeats.UNUSED_LINK_NANOS + RaftGroup.IDLE_TICK_NANOS;
 
+  /** Within this time, the peer's heartbeats count a leadership that was transferred to it. */
+  private static final long RESERVATION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   final int peerId;
   private final RoundTripMonitor roundTrips;
   boolean isDue;
@@ -31,7 +34,8 @@ final class HeartbeatLink {
   private long answerDeadlineNanos;
   private long gapCount;
   private final Map<ShardId, PeerShard> peerShards = new HashMap<>();
-  private Heartbeat received = new Heartbeat(0, 0, 0, 0, false, false, false, false);
+  private Heartbeat received =
+      new Heartbeat(0, 0, 0, 0, false, false, false, false, Heartbeat.Load.UNKNOWN);
   private FrameStamp stamp;
   private long receivedCount;
   // The first heartbeat since which no frame from the peer is known to be lost.
@@ -40,6 +44,9 @@ final class HeartbeatLink {
   private long stableSinceNanos;
   // The last heartbeat at which this node's round trips were not far longer than the peer's.
   private long comparableLinkNanos;
+  // The peer's spare leaderships after the last transfer to it.
+  private int unreservedCount;
+  private long reservationExpiryNanos = Long.MIN_VALUE;
 
   /**
    * The heartbeats of one of the peer's shards, which repeat only the messages of its own groups.
@@ -109,7 +116,10 @@ final class HeartbeatLink {
       long walPeakMillis,
       boolean defersLeadership,
       boolean isWarmingUp,
+      int spareLeadershipCount,
+      long pacingIntervalNanos,
       long nowNanos) {
+    long heldNanos = Math.min(pacingIntervalNanos, nowNanos - stamp.receivedNanos());
     boolean requestsAnswer = nowNanos >= answerDeadlineNanos && isUsed(nowNanos);
     answerDeadlineNanos = requestsAnswer ? nowNanos + ANSWER_INTERVAL_NANOS : answerDeadlineNanos;
     return new Heartbeat(
@@ -120,7 +130,11 @@ final class HeartbeatLink {
         defersLeadership,
         requestsAnswer,
         isWarmingUp,
-        isLosingPackets);
+        isLosingPackets,
+        new Heartbeat.Load(
+            spareLeadershipCount,
+            (int) TimeUnit.NANOSECONDS.toMillis(pacingIntervalNanos),
+            heldNanos == 0 ? 0 : stamp.senderNanos() + heldNanos));
   }
 
   /**
@@ -147,7 +161,7 @@ final class HeartbeatLink {
         || !RoundTripMonitor.exceedsLatencyRatio(ownRoundTripMillis, heartbeat.roundTripMillis())) {
       comparableLinkNanos = nowNanos;
     }
-    if (gapNanos > MAX_STABLE_GAP_NANOS
+    if (gapNanos > MAX_STABLE_GAP_NANOS + getPeerPacingNanos()
         || heartbeat.defersLeadership()
         || RoundTripMonitor.exceedsLatencyRatio(heartbeat.roundTripMillis(), ownRoundTripMillis)) {
       stableSinceNanos = nowNanos;
@@ -199,6 +213,23 @@ final class HeartbeatLink {
     return TimeUnit.MILLISECONDS.toNanos(received.walPeakMillis());
   }
 
+  /** Returns the time for which the peer may hold a message back, which is no sign of a fault. */
+  long getPeerPacingNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(received.load().pacingIntervalMillis());
+  }
+
+  int computeSpareLeadershipCount(long nowNanos) {
+    int reportedCount = received.load().spareLeadershipCount();
+    return nowNanos < reservationExpiryNanos
+        ? Math.min(reportedCount, unreservedCount)
+        : reportedCount;
+  }
+
+  void reserveLeadership(long nowNanos) {
+    unreservedCount = computeSpareLeadershipCount(nowNanos) - 1;
+    reservationExpiryNanos = nowNanos + RESERVATION_NANOS;
+  }
+
   /** The two nodes' windows are not aligned, so only a difference that outlasts one counts. */
   boolean isPeerFaster() {
     return roundTrips.isPersistentlySlow()
@@ -221,11 +252,14 @@ final class HeartbeatLink {
     return nowNanos - lastUsedNanos < MAX_POLL_INTERVAL_NANOS;
   }
 
-  /** Returns whether each of the peer's shards that a group polls has echoed {@code minNanos}. */
+  /**
+   * Returns whether each of the peer's shards that a group polls has echoed {@code minNanos}, less
+   * its pacing interval.
+   */
   boolean hasEchoesSince(long minNanos, long nowNanos) {
     for (PeerShard sender : peerShards.values()) {
       if (nowNanos - sender.lastUsedNanos < MAX_POLL_INTERVAL_NANOS
-          && (sender.stamp == null || sender.stamp.echoNanos() < minNanos)) {
+          && (sender.stamp == null || sender.stamp.echoNanos() < minNanos - getPeerPacingNanos())) {
         return false;
       }
     }

@@ -31,6 +31,8 @@ public final class Heartbeats {
   private final List<HeartbeatLink> dueLinks = new ArrayList<>();
   private final RoundTripMonitor roundTrips = new RoundTripMonitor();
   private final LeadershipBackoff backoff = new LeadershipBackoff();
+  private final LeadershipCapacity capacity = new LeadershipCapacity();
+  private long pacingIntervalNanos;
   private long silenceEndNanos = Long.MAX_VALUE;
   private long graceEndNanos;
   private long stallEndNanos = Long.MIN_VALUE;
@@ -50,6 +52,45 @@ public final class Heartbeats {
     this.isWarmingUp = isWarmingUp;
   }
 
+  /**
+   * Takes the time for which the shard may hold a message back, and the share of time in which its
+   * event loop is not asleep.
+   */
+  public void setPacing(long intervalNanos, double loopLoad) {
+    pacingIntervalNanos = intervalNanos;
+    capacity.setLoopLoad(loopLoad);
+  }
+
+  /** Returns the longest time for which a running peer may hold a message back. */
+  public long getMaxPeerIntervalNanos(long nowNanos) {
+    long intervalNanos = 0;
+    for (HeartbeatLink link : links.values()) {
+      if (link.hasRecentHeartbeat(nowNanos)) {
+        intervalNanos = Math.max(intervalNanos, link.getPeerPacingNanos());
+      }
+    }
+    return intervalNanos;
+  }
+
+  LeadershipCapacity getCapacity() {
+    return capacity;
+  }
+
+  /** See {@link RoundTripMonitor#isOverloaded}. */
+  boolean isOverloaded() {
+    return roundTrips.isOverloaded();
+  }
+
+  /** Records that a group of this shard begins a transfer. */
+  void recordTransfer(int successorId, TransferReason reason, long nowNanos) {
+    getLink(successorId).reserveLeadership(nowNanos);
+    if (reason == TransferReason.OVERLOAD) {
+      capacity.recordShedding(nowNanos);
+    } else if (reason == TransferReason.SLOW_LOOKUP) {
+      backoff.recordSlowness(nowNanos);
+    }
+  }
+
   public boolean hasWarmingPeer(long nowNanos) {
     return links.values().stream().anyMatch(link -> link.isPeerWarmingUp(nowNanos));
   }
@@ -64,27 +105,30 @@ public final class Heartbeats {
   }
 
   public void onTick(long nowNanos, long latenessNanos) {
-    roundTrips.recordLoopLateness(latenessNanos);
+    roundTrips.recordLoopState(latenessNanos, capacity.isSaturated());
     detectPacketLoss(nowNanos);
     for (HeartbeatLink link : links.values()) {
       if (link.isUsed(nowNanos)) {
         scheduleHeartbeat(link.peerId);
       }
       if (link.isPeerFaster() && link.hasRecentHeartbeat(nowNanos)) {
-        backoff.recordSlowRoundTrips(nowNanos);
+        backoff.recordSlowness(nowNanos);
       }
     }
   }
 
   /**
    * Samples the latency of {@code wal} for the next heartbeats, and compares it with the peers'.
+   * The result of a sync may be waiting for a late event loop, so that lateness does not count.
    */
   public void compareWalLatency(SharedWal wal, long nowNanos) {
     walPeakMillis = TimeUnit.NANOSECONDS.toMillis(wal.getLatency().computePeakNanos(nowNanos));
     hasPeerWithFasterWal = false;
     for (HeartbeatLink link : links.values()) {
       if (link.hasRecentHeartbeat(nowNanos)) {
-        hasPeerWithFasterWal |= wal.getLatency().isSlowerThan(link.getPeerWalPeakNanos(), nowNanos);
+        hasPeerWithFasterWal |=
+            wal.getLatency()
+                .isSlowerThan(link.getPeerWalPeakNanos(), computeSilenceEndNanos(nowNanos));
         if (WalLatency.isNearStall(link.getPeerWalPeakNanos())) {
           // The peer may soon select a successor, and an idle disk would seem fast.
           wal.probeLatency();
@@ -129,6 +173,8 @@ public final class Heartbeats {
               walPeakMillis,
               isRecovering || backoff.isActive(nowNanos),
               isWarmingUp,
+              capacity.computeSpareCount(nowNanos),
+              pacingIntervalNanos,
               nowNanos),
           link.peerId);
     }
@@ -136,7 +182,8 @@ public final class Heartbeats {
   }
 
   public void onHeartbeat(Heartbeat heartbeat, FrameStamp stamp) {
-    roundTrips.addSample(stamp);
+    long echoNanos = Math.max(stamp.echoNanos(), heartbeat.load().pacedEchoNanos());
+    roundTrips.addSample(stamp.receivedNanos() - echoNanos, stamp.receivedNanos());
     hasLoss |= getLink(stamp.senderId()).receiveHeartbeat(heartbeat, stamp);
     if (heartbeat.requestsAnswer()) {
       scheduleHeartbeat(stamp.senderId());
@@ -204,7 +251,8 @@ public final class Heartbeats {
 
   /** Returns whether a link is silent or slow, so that its idle groups must run their timers. */
   public boolean hasLateLink(long nowNanos) {
-    long minEchoNanos = computeSilenceEndNanos(nowNanos) - MAX_TIMELY_ECHO_NANOS;
+    long minEchoNanos =
+        computeSilenceEndNanos(nowNanos) - MAX_TIMELY_ECHO_NANOS - pacingIntervalNanos;
     for (HeartbeatLink link : links.values()) {
       if (link.isUsed(nowNanos)
           && (!link.hasEchoesSince(minEchoNanos, nowNanos) || link.isPeerFaster())) {

@@ -89,9 +89,12 @@ final class LeaderPlanner {
     if (next != null && (!formsPair || isProbeStoredBy(next, leader))) {
       membershipAppender.accept(next);
     } else if (transfer.canStart(leader, nowNanos)) {
+      TransferReason impairment = listener.findImpairment();
+      if (impairment == TransferReason.SLOW_LOOKUP) {
+        host.getHeartbeats().getCapacity().recordSlowLookup(nowNanos);
+      }
       LeadershipPolicy.Transfer selected =
-          LeadershipPolicy.selectTransfer(
-              host, listener.findImpairment(), leader, target, log, nowNanos);
+          LeadershipPolicy.selectTransfer(host, impairment, leader, target, log, nowNanos);
       if (selected != null) {
         transfer.start(selected.successor(), selected.reason(), nowNanos);
       }

@@ -156,6 +156,14 @@ final class Leadership {
         earliestReplyNanos, computeQuorumValue(Long.MAX_VALUE, follower -> follower.repliedNanos));
   }
 
+  /** Returns whether a majority has been heard from within {@code nanos} and its own pacing. */
+  boolean hasQuorumContactWithin(long nanos, long nowNanos) {
+    long dueNanos =
+        computeQuorumValue(
+            Long.MAX_VALUE, follower -> follower.repliedNanos + follower.getPacingNanos());
+    return nowNanos - Math.max(earliestReplyNanos, dueNanos) < nanos;
+  }
+
   /** Returns the highest index that some follower knows to be committed. */
   long computeSharedCommitIndex() {
     long index = 0;

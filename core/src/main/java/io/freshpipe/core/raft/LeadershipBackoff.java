@@ -3,8 +3,8 @@ package io.freshpipe.core.raft;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Delays the return of leaderships to a node whose round trips become slow again and again. If
- * leading overloads the node, it seems healthy as soon as it has yielded. See
+ * Delays the return of leaderships to a node whose round trips or lookups become slow again and
+ * again. If leading overloads the node, it seems healthy as soon as it has yielded. See
  * journal/hundred-machines-tail.md.
  */
 final class LeadershipBackoff {
@@ -21,7 +21,7 @@ final class LeadershipBackoff {
   private long lastSlowNanos;
   private long delayNanos;
 
-  void recordSlowRoundTrips(long nowNanos) {
+  void recordSlowness(long nowNanos) {
     long gapNanos = nowNanos - lastSlowNanos;
     if (!hasBeenSlow || gapNanos > delayNanos + RESET_NANOS) {
       delayNanos = 0;

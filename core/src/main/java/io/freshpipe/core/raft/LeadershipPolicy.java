@@ -12,7 +12,8 @@ final class LeadershipPolicy {
   private LeadershipPolicy() {}
 
   /**
-   * Returns the transfer to the most preferred voter that would lead better, or null.
+   * Returns the transfer to the most preferred voter that would lead better, or null. An impaired
+   * leader first prefers a voter that has spare capacity.
    *
    * @param impairment the leader's {@link RaftListener#findImpairment}
    */
@@ -25,21 +26,38 @@ final class LeadershipPolicy {
       long nowNanos) {
     int leaderId = host.getNodeId();
     Transfer best = null;
+    int bestRank = Integer.MAX_VALUE;
     for (FollowerProgress follower : leadership.getFollowers()) {
       int rank = target.getRank(follower.nodeId);
       TransferReason reason =
           findReason(
+              host.getHeartbeats(),
               impairment,
               follower,
               rank < target.getRank(leaderId) && leadership.allowsPreferredTransfer(nowNanos),
               nowNanos);
+      if (reason == null) {
+        continue;
+      }
+      // A node's own partitions need no spare capacity, and a move must end.
+      boolean isPlaced =
+          reason == TransferReason.PREFERRED_LEADER
+              && (rank == 0 || !target.voters().contains(leaderId));
+      if (!isPlaced && !follower.hasSpareCapacity(nowNanos)) {
+        if (reason.needsSpareCapacity()) {
+          continue;
+        }
+        rank += target.voters().size() + 1;
+      }
       // A pair commits over its one link, whichever end leads.
-      if (reason != null
-          && !(reason == TransferReason.FASTER_LINK && log.getMembership().isPair())
+      boolean isForRoundTrips =
+          reason == TransferReason.FASTER_LINK || reason == TransferReason.OVERLOAD;
+      if (!(isForRoundTrips && log.getMembership().isPair())
           && log.getMembership().isVoter(follower.nodeId)
           && isWalFastEnough(follower, reason, host, target)
           && Reconfiguration.isCaughtUp(follower, leadership, log)
-          && (best == null || rank < target.getRank(best.successor().nodeId))) {
+          && rank < bestRank) {
+        bestRank = rank;
         best = new Transfer(follower, reason);
       }
     }
@@ -62,6 +80,7 @@ final class LeadershipPolicy {
   }
 
   private static @Nullable TransferReason findReason(
+      Heartbeats heartbeats,
       @Nullable TransferReason impairment,
       FollowerProgress follower,
       boolean isPreferred,
@@ -78,6 +97,12 @@ final class LeadershipPolicy {
     if (isPreferred && nowNanos - follower.getStableSinceNanos() > PREFERRED_LEADER_STABLE_NANOS) {
       return TransferReason.PREFERRED_LEADER;
     }
-    return follower.hasFasterLink() ? TransferReason.FASTER_LINK : null;
+    if (!follower.hasFasterLink()) {
+      return null;
+    }
+    if (!heartbeats.isOverloaded()) {
+      return TransferReason.FASTER_LINK;
+    }
+    return heartbeats.getCapacity().allowsShedding(nowNanos) ? TransferReason.OVERLOAD : null;
   }
 }

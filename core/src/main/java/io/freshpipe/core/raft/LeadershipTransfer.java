@@ -53,6 +53,7 @@ final class LeadershipTransfer {
   void sendTimeoutIfCaughtUp() {
     if (successor != null && !isTimeoutNowSent && isCaughtUp(successor)) {
       isTimeoutNowSent = true;
+      host.requestUnpacedFlush();
       host.sendMessage(successor.nodeId, storage.getGroupId(), new TimeoutNow(storage.getTerm()));
     }
   }
@@ -75,6 +76,8 @@ final class LeadershipTransfer {
         follower.nodeId,
         reason);
     host.countTransfer(reason);
+    host.getHeartbeats().recordTransfer(follower.nodeId, reason, host.getNowNanos());
+    host.requestUnpacedFlush();
   }
 
   void cancel() {
@@ -85,6 +88,7 @@ final class LeadershipTransfer {
     if (successor != null
         && nowNanos - startedNanos
             > TIMEOUT_NANOS
+                + successor.getPacingNanos()
                 + WalLatency.computeTimeoutExtensionNanos(successor.getWalPeakNanos())) {
       cancel();
     }

@@ -94,6 +94,7 @@ public final class RaftGroup {
             this::appendEmptyEntry);
     commitIndex = log.getSnapshot().index();
     readableIndex = commitIndex;
+    host.getHeartbeats().getCapacity().addReplicas(1);
   }
 
   public int getGroupId() {
@@ -470,11 +471,12 @@ public final class RaftGroup {
     }
     if (leadership != null) {
       return !transfer.isActive()
-          && nowNanos - leadership.computeQuorumContactNanos() < QUIESCENT_TICK_NANOS;
+          && leadership.hasQuorumContactWithin(QUIESCENT_TICK_NANOS, nowNanos);
     }
     return followership != null
         && !followership.isThrottlingLeader()
-        && nowNanos - followership.getContactNanos() < QUIESCENT_TICK_NANOS;
+        && nowNanos - followership.getContactNanos()
+            < QUIESCENT_TICK_NANOS + followership.getLeaderPacingNanos();
   }
 
   /** Returns whether all replicas have every entry, and the group is at its target placement. */
@@ -560,6 +562,7 @@ public final class RaftGroup {
   public void delete() {
     clearRole();
     storage.delete();
+    host.getHeartbeats().getCapacity().addReplicas(-1);
   }
 
   /**
@@ -612,6 +615,8 @@ public final class RaftGroup {
     public void becomeLeader() {
       clearRole();
       leadership = new Leadership(host, storage, listener, planner.getTarget().voters());
+      host.getHeartbeats().getCapacity().addLeaders(1);
+      host.requestUnpacedFlush();
       if (election.isPeerCutOff(host.getNowNanos())) {
         leadership.deferPreferredTransfer();
       }
@@ -635,6 +640,7 @@ public final class RaftGroup {
     boolean wasLeader = leadership != null;
     if (leadership != null) {
       leadership.withdrawClaims();
+      host.getHeartbeats().getCapacity().addLeaders(-1);
       cutLinks.recordResignation(leadership);
     } else if (followership != null) {
       sendMessage(followership.getLeaderId(), new RaftMessage.Detach());
@@ -785,7 +791,7 @@ public final class RaftGroup {
 
   private void tickLeader(Leadership leader, long nowNanos) {
     long silenceEndNanos = host.getHeartbeats().computeSilenceEndNanos(nowNanos);
-    if (silenceEndNanos - leader.computeQuorumContactNanos() > CHECK_QUORUM_NANOS
+    if (!leader.hasQuorumContactWithin(CHECK_QUORUM_NANOS, silenceEndNanos)
         && !Reconfiguration.isIrreplaceable(leader, log, commitIndex, host)) {
       // Followers that still hear this leader would otherwise wait a full election timeout.
       transfer.abandonLeadership(leader.findLastRespondingVoter());

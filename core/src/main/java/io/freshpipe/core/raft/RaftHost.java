@@ -46,6 +46,9 @@ public interface RaftHost {
   /** Asks for one call of {@link RaftGroup#flush} before the next frames are sent. */
   void scheduleFlush(RaftGroup group);
 
+  /** Asks for a flush of the WAL and the frames that does not wait for the pacing interval. */
+  default void requestUnpacedFlush() {}
+
   /** Returns the size of entries after which a leader ends an append. */
   long getMaxAppendBytes();
 }

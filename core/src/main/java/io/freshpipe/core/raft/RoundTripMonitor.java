@@ -34,6 +34,8 @@ final class RoundTripMonitor {
   private long windowEndNanos;
   private long windowLatenessNanos;
   private long previousLatenessNanos;
+  private boolean isLoopSaturated;
+  private boolean isOverloaded;
   private int busyWindowCount;
   private int slowWindowCount;
   private long excessMillis;
@@ -47,24 +49,29 @@ final class RoundTripMonitor {
         && roundTripMillis > SLOW_RATIO * otherMillis;
   }
 
-  void addSample(FrameStamp stamp) {
-    long roundTripNanos = stamp.computeRoundTripNanos();
-    if (stamp.receivedNanos() < windowEndNanos) {
+  void addSample(long roundTripNanos, long receivedNanos) {
+    if (receivedNanos < windowEndNanos) {
       windowMinNanos = Math.min(windowMinNanos, roundTripNanos);
     } else {
       closeWindow();
       windowMinNanos = roundTripNanos;
-      windowEndNanos = stamp.receivedNanos() + WINDOW_NANOS;
+      windowEndNanos = receivedNanos + WINDOW_NANOS;
     }
   }
 
-  void recordLoopLateness(long latenessNanos) {
+  void recordLoopState(long latenessNanos, boolean isSaturated) {
+    isLoopSaturated = isSaturated;
     windowLatenessNanos = Math.max(windowLatenessNanos, latenessNanos);
   }
 
   /** Returns whether the round trips have been long for longer than a busy network explains. */
   boolean isPersistentlySlow() {
     return slowWindowCount >= MIN_SLOW_WINDOWS && excessMillis >= MIN_EXCESS_MILLIS;
+  }
+
+  /** Returns whether the event loop explains any window of the current slow period. */
+  boolean isOverloaded() {
+    return isOverloaded;
   }
 
   /**
@@ -81,11 +88,14 @@ final class RoundTripMonitor {
     minMillis = Math.clamp(TimeUnit.NANOSECONDS.toMillis(windowMinNanos), 1, Integer.MAX_VALUE);
     boolean isLoopTheCause =
         minMillis > SLOW_MILLIS
-            && SLOW_RATIO * Math.max(windowLatenessNanos, previousLatenessNanos) > windowMinNanos;
+            && (isLoopSaturated
+                || SLOW_RATIO * Math.max(windowLatenessNanos, previousLatenessNanos)
+                    > windowMinNanos);
     busyWindowCount = isLoopTheCause ? busyWindowCount + 1 : 0;
     if (isLoopTheCause && busyWindowCount <= MAX_IGNORED_BUSY_WINDOWS) {
       minMillis = UNKNOWN;
     }
+    isOverloaded = minMillis > SLOW_MILLIS && (isOverloaded || isLoopTheCause);
     slowWindowCount = minMillis > SLOW_MILLIS ? slowWindowCount + 1 : 0;
     excessMillis = minMillis > SLOW_MILLIS ? excessMillis + minMillis - SLOW_MILLIS : 0;
     previousLatenessNanos = windowLatenessNanos;

@@ -13,6 +13,7 @@ public enum TransferReason {
   PACKET_LOSS(LeaderEligibility.COMPLETE),
   PREFERRED_LEADER(LeaderEligibility.SERVING),
   FASTER_LINK(LeaderEligibility.SERVING),
+  OVERLOAD(LeaderEligibility.SERVING),
   LOST_QUORUM(LeaderEligibility.SERVING);
 
   private final LeaderEligibility eligibility;
@@ -23,5 +24,13 @@ public enum TransferReason {
 
   LeaderEligibility getEligibility() {
     return eligibility;
+  }
+
+  /** Returns whether a transfer to a node without spare capacity could do more harm than good. */
+  boolean needsSpareCapacity() {
+    return this == FASTER_LINK
+        || this == OVERLOAD
+        || this == SLOW_LOOKUP
+        || this == PREFERRED_LEADER;
   }
 }

@@ -14,6 +14,7 @@ class RoundTripMonitorTest {
   void slowLinkCountsAtOnce() {
     addSamples(6, 0);
 
+    assertThat(monitor.isOverloaded()).isFalse();
     assertThat(RoundTripMonitor.exceedsLatencyRatio(monitor.getMinMillis(), 1)).isTrue();
   }
 
@@ -24,14 +25,15 @@ class RoundTripMonitorTest {
     assertThat(RoundTripMonitor.exceedsLatencyRatio(100, monitor.getMinMillis())).isFalse();
 
     addSamples(40, 60 * MILLISECOND);
+    assertThat(monitor.isOverloaded()).isTrue();
     assertThat(RoundTripMonitor.exceedsLatencyRatio(monitor.getMinMillis(), 1)).isTrue();
   }
 
   /** Adds consecutive round trips of 100 ms. */
   private void addSamples(int sampleCount, long latenessNanos) {
     for (int i = 0; i < sampleCount; i++) {
-      monitor.recordLoopLateness(latenessNanos);
-      monitor.addSample(new FrameStamp(2, 0, nowNanos, nowNanos + 100 * MILLISECOND));
+      monitor.recordLoopState(latenessNanos, /* isSaturated= */ false);
+      monitor.addSample(100 * MILLISECOND, nowNanos + 100 * MILLISECOND);
       nowNanos += 100 * MILLISECOND;
     }
   }

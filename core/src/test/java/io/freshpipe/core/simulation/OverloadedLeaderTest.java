@@ -1,0 +1,85 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.raft.TransferReason;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Leaderships move only to nodes that have capacity for them, and under overload one by one. */
+final class OverloadedLeaderTest {
+  private static final int PARTITION_COUNT = 60;
+
+  @Test
+  void overloadedNodeGivesUpTwoLeadershipsEachSecond() {
+    try (DirectedCluster test = new DirectedCluster(3, PARTITION_COUNT)) {
+      test.timeline.runFor(5 * SECOND);
+
+      overloadNode(test, 2, 12 * SECOND);
+
+      assertThat(getTransferCounts(test, 2))
+          .containsKey(TransferReason.OVERLOAD)
+          .doesNotContainKey(TransferReason.FASTER_LINK);
+      assertThat(countLeaderships(test, 2)).isBetween(12L, 18L);
+    }
+  }
+
+  @Test
+  void neighborsOfSlowNodesLeadAtMostHalfOfTheirReplicas() {
+    try (DirectedCluster test = new DirectedCluster(4, PARTITION_COUNT)) {
+      test.timeline.runFor(5 * SECOND);
+
+      delayOutgoingLinks(test, 1);
+      test.timeline.runFor(3 * SECOND);
+      assertThat(countLeaderships(test, 1)).isZero();
+      delayOutgoingLinks(test, 2);
+      test.timeline.runFor(5 * SECOND);
+
+      // Each node has 45 replicas.
+      assertThat(countLeaderships(test, 3)).isBetween(22L, 23L);
+      assertThat(countLeaderships(test, 4)).isBetween(22L, 23L);
+    }
+  }
+
+  /** Lets the node's loop run only every 60 ms. */
+  private static void overloadNode(DirectedCluster test, int nodeId, long durationNanos) {
+    SimulatedProcess process = test.cluster.findProcess(nodeId);
+    long endNanos = test.timeline.getNowNanos() + durationNanos;
+    while (test.timeline.getNowNanos() < endNanos) {
+      process.pause();
+      test.timeline.runFor(60 * MILLISECOND);
+      process.resume();
+      test.timeline.runFor(MILLISECOND / 10);
+    }
+  }
+
+  private static void delayOutgoingLinks(DirectedCluster test, int nodeId) {
+    for (int peerId : test.listNodesExcept(List.of(nodeId))) {
+      test.cluster
+          .getNetwork()
+          .delayLink(new SimulatedNetwork.Link(nodeId, peerId), 100 * MILLISECOND, 60 * SECOND);
+    }
+  }
+
+  private static Map<TransferReason, Long> getTransferCounts(DirectedCluster test, int nodeId) {
+    return test.cluster.findProcess(nodeId).getNode().collectMetrics().transferCounts();
+  }
+
+  private static long countLeaderships(DirectedCluster test, int nodeId) {
+    return listGroups(test, nodeId).stream().filter(RaftGroup::isLeader).count();
+  }
+
+  private static List<RaftGroup> listGroups(DirectedCluster test, int nodeId) {
+    return IntStream.range(0, PARTITION_COUNT)
+        .mapToObj(id -> NodeInspector.findGroup(test.cluster.findProcess(nodeId).getNode(), id))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+}

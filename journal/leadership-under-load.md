@@ -1,0 +1,30 @@
+# Leadership under load
+
+## Problem
+
+On 100 two-core machines at the full load, leaders made 3,130 transfers for a slow link, disk or lookup. Some nodes then led 40 partitions instead of 20, and were overloaded in turn.
+Each detector compared one node with one follower, and all of a node's groups acted on it in the same tick.
+
+## Rules
+
+| rule | before | after |
+| --- | --- | --- |
+| Heartbeats carry a node's spare leaderships: half of its replicas, less those that it leads. It has none while its loop is over 90% busy, or for 5 s after a slow lookup. A transfer for round trips or lookups needs one, and reserves it. | With two slow nodes of four, the others led 30 of their 45 replicas on average. | 23 at most. |
+| If the node's own loop explains its round trips, the reason is `OVERLOAD`. It gives up a tenth of its share each second, and stops when it recovers. | All 20 leaderships left in one tick. | Two each second. |
+| A sync does not count as pending while the loop is late, since its result waits in the loop's queue. | A stall of 400 ms was a slow disk. | It is not. |
+| A round trip omits the time for which the peer's pacing held the echo back, and each timeout of silence adds the peer's interval. | A lightly loaded node would see its paced peers as its own slow link, and hand its leaderships to them. | |
+
+The figures are from the simulator (`OverloadedLeaderTest`). A shutdown, a stalled disk, a memory limit and packet loss still move every leadership at once. They only prefer a successor with spare capacity.
+
+## What failed
+
+The first version let a transfer to a more preferred voter ignore the capacity. A slow disk's leaderships were spread over both peers, and 2 s later half of them moved again, to the second in rank.
+Now only a partition's first choice takes it without capacity.
+
+## Not built
+
+| option | reason |
+| --- | --- |
+| One rate limit for all reasons | A stalled disk would keep some leaderships for seconds. |
+| No return to a saturated preferred leader | A drain cannot end while the leaving node leads, so it would wait for as long as the overload lasts. |
+| Compare the loops' load instead of round trips | Pacing holds every busy loop near the same load. |
