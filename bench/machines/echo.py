@@ -1,62 +1,45 @@
 #!/usr/bin/env python3
-"""Times a bare three-way TCP echo, which is the machines' and the network's share of a decision's latency.
+"""Times a hedged TCP echo of three keys. That is the floor: the machines' and the network's share of a decision's latency.
 
-  echo.py serve HOST:PORT                      on each node's machine
-  echo.py measure HOST:PORT... [--seconds N]   on a decision client's machine; prints a JSON line for each second
+  echo.py serve HOST:PORT          on each node's machine
+  echo.py measure HOST:PORT...     on a decision client's machine; prints a JSON line for each second
+
+Each decision asks three servers for each key at once. Its latency is that of a client that would have asked them
+HEDGE_DELAY_MS apart, and counts from the time at which the decision was due.
 """
 
 import argparse
 import json
 import random
+import selectors
 import socket
-import socketserver
-import threading
+import struct
 import time
+from collections.abc import Iterator
+from dataclasses import dataclass, field
 
-MESSAGE = bytes(128)
-KEYS_PER_DECISION = 3
-DECISIONS_PER_SECOND = 50
-TIMEOUT_SECONDS = 1
+# A decision's id, the attempt's index, and padding to the size of a read.
+MESSAGE = struct.Struct("<IB123x")
+KEY_COUNT = 3
+REPLICA_COUNT = 3
+DECISIONS_PER_SECOND = 40
+HEDGE_DELAY_MS = 15
+TIMEOUT_MS = 1000
+CONNECT_TIMEOUT_SECONDS = 30
 
 Address = tuple[str, int]
 
 
-class EchoHandler(socketserver.BaseRequestHandler):
-    def handle(self) -> None:
-        while message := self.request.recv(len(MESSAGE)):
-            self.request.sendall(message)
+@dataclass
+class Decision:
+    due_time: float
+    latencies_ms: list[float] = field(default_factory=lambda: [TIMEOUT_MS] * KEY_COUNT * REPLICA_COUNT)
 
-
-class Connection:
-    """A connection that is out of use from its first failure until its server answers again."""
-
-    def __init__(self, address: Address) -> None:
-        self.address = address
-        self.start_reconnection()
-
-    def start_reconnection(self) -> None:
-        self.is_usable = False
-        threading.Thread(target=self.reconnect_socket, daemon=True).start()
-
-    def reconnect_socket(self) -> None:
-        while not self.is_usable:
-            try:
-                self.socket = socket.create_connection(self.address, TIMEOUT_SECONDS)
-                self.send_message()
-                self.receive_message()
-                self.is_usable = True
-            except OSError:
-                time.sleep(TIMEOUT_SECONDS)
-
-    def send_message(self) -> None:
-        self.socket.sendall(MESSAGE)
-
-    def receive_message(self) -> None:
-        remaining_bytes = len(MESSAGE)
-        while remaining_bytes:
-            if not (received := self.socket.recv(remaining_bytes)):
-                raise ConnectionError(f"the echo server at {self.address} closed its connection")
-            remaining_bytes -= len(received)
+    def compute_latency_ms(self, attempt_count: int) -> float:
+        """Returns the latency of a client that makes at most attempt_count attempts for each key."""
+        return round(max(
+            min(self.latencies_ms[key * REPLICA_COUNT + attempt] + attempt * HEDGE_DELAY_MS for attempt in range(attempt_count))
+            for key in range(KEY_COUNT)), 1)
 
 
 def parse_address(text: str) -> Address:
@@ -64,45 +47,83 @@ def parse_address(text: str) -> Address:
     return host, int(port)
 
 
-def exchange_messages(connections: list[Connection]) -> bool:
-    """Returns False if connections is empty, or one of them fails or times out."""
-    for operation in (Connection.send_message, Connection.receive_message):
-        for connection in connections:
+def register_connection(selector: selectors.BaseSelector, connection: socket.socket) -> socket.socket:
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    selector.register(connection, selectors.EVENT_READ, bytearray())
+    return connection
+
+
+def serve_echoes(address: Address) -> None:
+    selector = selectors.DefaultSelector()
+    listener = socket.create_server(address, backlog=512)
+    selector.register(listener, selectors.EVENT_READ)
+    while True:
+        for key, _ in selector.select():
+            if key.fileobj is listener:
+                register_connection(selector, listener.accept()[0])
+                continue
             try:
-                operation(connection)
+                key.fileobj.sendall(data := key.fileobj.recv(65536))
             except OSError:
-                connection.start_reconnection()
-                return False
-    return bool(connections)
+                data = b""
+            if not data:
+                selector.unregister(key.fileobj)
+                key.fileobj.close()
 
 
-def measure_second(connections: list[Connection]) -> dict[str, object]:
-    start_time, deadline = time.time(), time.monotonic() + 1
-    latencies_ms, failed_count = [], 0
-    while time.monotonic() < deadline:
-        time.sleep(random.expovariate(DECISIONS_PER_SECOND))
-        usable = [connection for connection in connections if connection.is_usable]
-        start = time.monotonic()
-        if exchange_messages(random.sample(usable, min(KEYS_PER_DECISION, len(usable)))):
-            latencies_ms.append(round((time.monotonic() - start) * 1000, 1))
-        else:
-            failed_count += 1
-    return {"time": round(start_time, 2), "latencies_ms": latencies_ms, "failed_count": failed_count}
+def receive_messages(selector: selectors.BaseSelector, timeout_seconds: float) -> Iterator[tuple[int, int]]:
+    for key, _ in selector.select(timeout_seconds):
+        if not (data := key.fileobj.recv(65536)):
+            raise ConnectionError(f"the echo server at {key.fileobj.getpeername()} closed its connection")
+        key.data.extend(data)
+        while len(key.data) >= MESSAGE.size:
+            yield MESSAGE.unpack_from(key.data)
+            del key.data[:MESSAGE.size]
+
+
+def print_expired_decisions(pending: dict[int, Decision], now: float) -> None:
+    expired = [pending.pop(id) for id, decision in list(pending.items()) if (now - decision.due_time) * 1000 > TIMEOUT_MS]
+    if expired:
+        print(json.dumps({
+            "time": round(time.time() - (now - expired[len(expired) // 2].due_time), 1),
+            "hedged_ms": [decision.compute_latency_ms(REPLICA_COUNT) for decision in expired],
+            "unhedged_ms": [decision.compute_latency_ms(1) for decision in expired]}, separators=(",", ":")), flush=True)
+
+
+def measure_echoes(addresses: list[Address]) -> None:
+    selector = selectors.DefaultSelector()
+    connections = [register_connection(selector, socket.create_connection(address, CONNECT_TIMEOUT_SECONDS)) for address in addresses]
+    pending: dict[int, Decision] = {}
+    due_time = report_time = time.monotonic()
+    decision_id = 0
+    while True:
+        now = time.monotonic()
+        while due_time <= now:
+            decision_id += 1
+            pending[decision_id] = Decision(due_time)
+            replicas = [connection for _ in range(KEY_COUNT) for connection in random.sample(connections, REPLICA_COUNT)]
+            for index, connection in enumerate(replicas):
+                connection.sendall(MESSAGE.pack(decision_id, index))
+            due_time += random.expovariate(DECISIONS_PER_SECOND)
+        for answered_id, index in receive_messages(selector, max(0.0, due_time - time.monotonic())):
+            if decision := pending.get(answered_id):
+                decision.latencies_ms[index] = (time.monotonic() - decision.due_time) * 1000
+        if now - report_time >= 1:
+            print_expired_decisions(pending, now)
+            report_time = now
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("mode", choices=("serve", "measure"))
     parser.add_argument("addresses", type=parse_address, nargs="+")
-    parser.add_argument("--seconds", type=int, default=30)
     options = parser.parse_args()
     if options.mode == "serve":
-        socketserver.ThreadingTCPServer.allow_reuse_address = True
-        socketserver.ThreadingTCPServer(options.addresses[0], EchoHandler).serve_forever()
+        serve_echoes(options.addresses[0])
+    elif len(options.addresses) < REPLICA_COUNT:
+        parser.error(f"expected at least {REPLICA_COUNT} addresses, got {len(options.addresses)}")
     else:
-        connections = [Connection(address) for address in options.addresses]
-        for _ in range(options.seconds):
-            print(json.dumps(measure_second(connections), separators=(",", ":")), flush=True)
+        measure_echoes(options.addresses)
 
 
 if __name__ == "__main__":
