@@ -17,7 +17,7 @@ from contextlib import AbstractContextManager, contextmanager, nullcontext
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from harness import LAUNCHER, Drill, Json, wait_until
+from harness import Drill, Json, wait_until
 
 CA_FILE = os.environ.get("FRESHPIPE_CA_FILE")
 TOKEN = os.environ.get("FRESHPIPE_TOKEN")
@@ -128,7 +128,7 @@ class LocalCluster(Cluster):
         super().__init__(drill)
         self.directory = drill.directory / "cluster"
         self.backup_directory = drill.directory / "backup"
-        self.launcher = LAUNCHER
+        self.launcher = drill.get_launcher()
         self.environment = {**os.environ, "FRESHPIPE_NODE_JAVA_OPTIONS": node_java_options}
 
     def run_command(self, *arguments: object) -> str:

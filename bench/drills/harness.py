@@ -24,8 +24,13 @@ class Drill:
     # The HTTP URL of a running cluster's node, or None for a local cluster.
     url: str | None = None
     load_factor: float | None = None
+    # A built checkout of the previous release, which the cluster and the load then start with.
+    previous_checkout: Path | None = None
     figures: Json = field(default_factory=dict)
     failures: list[str] = field(default_factory=list)
+
+    def get_launcher(self) -> str:
+        return str(self.previous_checkout / "freshpipe") if self.previous_checkout else LAUNCHER
 
     def record_figure(self, name: str, value: object) -> None:
         self.figures[name] = round(value, 2) if isinstance(value, float) else value

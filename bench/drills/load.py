@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from cluster import Cluster
-from harness import LAUNCHER, REPOSITORY_ROOT, Json, wait_until
+from harness import REPOSITORY_ROOT, Json, wait_until
 
 WARM_UP_SECONDS = 10
 LOAD_FIGURES = (
@@ -33,7 +33,7 @@ class Load:
         self.phase_starts: dict[str, float] = {}
         self.start = 0.0
         command = [
-            LAUNCHER, "bench", "--workload", REPOSITORY_ROOT / "bench/workloads" / workload, "--json",
+            self.drill.get_launcher(), "bench", "--workload", REPOSITORY_ROOT / "bench/workloads" / workload, "--json",
             "--url", cluster.get_url(1), "--history-events", self.drill.history_event_count,
             "--warm-up", f"{warm_up_seconds}s", "--duration", f"{duration_seconds}s",
             "--timeline", self.timeline_file, *options]

@@ -44,6 +44,7 @@ def main() -> int:
     parser.add_argument("--server-cpus", help="pins the nodes, such as 0-5")
     parser.add_argument("--history-events", type=int, default=300_000)
     parser.add_argument("--load-factor", type=float, help="scales the load of a drill that does not set its own")
+    parser.add_argument("--previous-checkout", type=Path, help="for upgrade: a built checkout of the previous release")
     arguments = parser.parse_args()
 
     if arguments.output_directory:
@@ -51,7 +52,8 @@ def main() -> int:
     directory = Path(arguments.output_directory or tempfile.mkdtemp(prefix="freshpipe-drill-")).resolve()
     print(f"logs: {directory}", flush=True)
     drill = Drill(
-        directory, arguments.base_port, arguments.server_cpus, arguments.history_events, arguments.url, arguments.load_factor)
+        directory, arguments.base_port, arguments.server_cpus, arguments.history_events, arguments.url, arguments.load_factor,
+        arguments.previous_checkout and arguments.previous_checkout.resolve())
     DRILLS[arguments.drill](drill)
     (directory / "result.json").write_text(json.dumps({**drill.figures, "failures": drill.failures}, indent=2))
     print(f"{len(drill.failures)} expectations failed")

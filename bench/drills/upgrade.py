@@ -19,7 +19,7 @@ CURRENT_BUILD = "current-build"
 NEXT_BUILD = "next-build"
 # The next build's changes, as (file name, regular expression, replacement).
 NEXT_BUILD_PATCHES = (
-    ("FeatureLevels.java", r"(SUPPORTED = new VersionRange\(BASELINE, \w+)", r"\1 + 1"),
+    ("FeatureLevels.java", r"(SUPPORTED = new VersionRange\(\w+, \w+)", r"\1 + 1"),
     # At any level: an optional field in each client and peer message, and a component in control messages.
     ("WireCodec.java", r"writer\.endDelimited\(start\);", r"writer.writeField(99, () -> writer.writeLong(1)); \g<0>"),
     ("PeerLink.java", r"messages\.endDelimited\(", r"messages.writeField(99, () -> messages.writeByte(1)); \g<0>"),
@@ -48,7 +48,9 @@ def create_next_build(directory: Path) -> None:
 
 def install_build(cluster: Cluster, node_id: int, build: str) -> None:
     if isinstance(cluster, LocalCluster):
-        cluster.launcher = LAUNCHER if build == CURRENT_BUILD else str(cluster.drill.directory / build / "freshpipe")
+        drill = cluster.drill
+        next_launcher = LAUNCHER if drill.previous_checkout else str(drill.directory / NEXT_BUILD / "freshpipe")
+        cluster.launcher = drill.get_launcher() if build == CURRENT_BUILD else next_launcher
     else:
         print_action(node_id, f"install the {build}")
 
@@ -83,7 +85,7 @@ def check_load(load: Load) -> None:
 
 def run_upgrade(drill: Drill) -> None:
     """Upgrades node by node to a build with other formats, rolls back, upgrades again, and finalizes."""
-    if drill.url is None:
+    if drill.url is None and drill.previous_checkout is None:
         create_next_build(drill.directory / NEXT_BUILD)
     with open_cluster(drill) as cluster, run_load(cluster, LOAD_SECONDS) as load:
         def finalize_upgrade() -> int:

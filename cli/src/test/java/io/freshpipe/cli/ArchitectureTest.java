@@ -1,50 +1,90 @@
 package io.freshpipe.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
-import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
-import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.cycle_detection.Cycle;
+import com.tngtech.archunit.library.cycle_detection.CycleDetector;
+import com.tngtech.archunit.library.cycle_detection.Edge;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchitectureTest {
+  private static final Pattern CLASS_REFERENCE =
+      Pattern.compile("io\\.freshpipe\\.([a-z0-9.]+)\\.[A-Z]");
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .importPackages("io.freshpipe");
 
-  @Test
-  void dependsInOneDirection() {
-    layeredArchitecture()
-        .consideringOnlyDependenciesInLayers()
-        .layer("protocol")
-        .definedBy("io.freshpipe.protocol..")
-        .layer("client")
-        .definedBy("io.freshpipe.client..")
-        .layer("core")
-        .definedBy("io.freshpipe.core..")
-        .layer("server")
-        .definedBy("io.freshpipe.server..")
-        .layer("bench")
-        .definedBy("io.freshpipe.bench..")
-        .whereLayer("protocol")
-        .mayNotAccessAnyLayer()
-        .whereLayer("client")
-        .mayOnlyAccessLayers("protocol")
-        .whereLayer("core")
-        .mayOnlyAccessLayers("protocol")
-        .whereLayer("server")
-        .mayOnlyAccessLayers("core", "client", "protocol")
-        .whereLayer("bench")
-        .mayOnlyAccessLayers("client", "protocol")
-        .check(CLASSES);
+  // The compiler inlines constants, so class files lack some dependencies that the source has.
+  private static final List<Dependency> DEPENDENCIES = readDependencies();
+
+  private static final Map<String, Set<String>> ALLOWED_MODULES =
+      Map.of(
+          "protocol", Set.of("protocol"),
+          "client", Set.of("client", "protocol"),
+          "core", Set.of("core", "protocol"),
+          "server", Set.of("server", "core", "client", "protocol"),
+          "bench", Set.of("bench", "client", "protocol"),
+          "cli", Set.of("cli", "bench", "server", "core", "client", "protocol"));
+
+  /** A source file's use of another package. Packages are relative to {@code io.freshpipe}. */
+  private record Dependency(String origin, String target, Path file) implements Edge<String> {
+    @Override
+    public String getOrigin() {
+      return origin;
+    }
+
+    @Override
+    public String getTarget() {
+      return target;
+    }
   }
 
   @Test
-  void hasNoCycleAmongCorePackages() {
-    slices().matching("io.freshpipe.core.(*)..").should().beFreeOfCycles().check(CLASSES);
+  void dependsInOneDirection() {
+    assertThat(DEPENDENCIES)
+        .isNotEmpty()
+        .filteredOn(
+            dependency ->
+                !ALLOWED_MODULES
+                    .get(getModule(dependency.origin()))
+                    .contains(getModule(dependency.target())))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"core", "bench"})
+  void hasNoPackageCycle(String module) {
+    // One file for each pair of packages, since the detector lists a cycle for each edge.
+    Map<List<String>, Dependency> edges = new HashMap<>();
+    DEPENDENCIES.stream()
+        .filter(
+            each ->
+                getModule(each.origin()).equals(module) && getModule(each.target()).equals(module))
+        .forEach(each -> edges.putIfAbsent(List.of(each.origin(), each.target()), each));
+    Set<String> packages =
+        edges.keySet().stream().flatMap(List::stream).collect(Collectors.toSet());
+
+    assertThat(packages).isNotEmpty();
+    assertThat(CycleDetector.detectCycles(packages, edges.values())).map(Cycle::getEdges).isEmpty();
   }
 
   @Test
@@ -67,13 +107,35 @@ class ArchitectureTest {
 
   @Test
   void keepsOracleAndCheckerIndependentOfTheEngine() {
-    noClasses()
-        .that()
-        .resideInAnyPackage("io.freshpipe.bench.oracle..", "io.freshpipe.bench.check..")
-        .should()
-        .dependOnClassesThat()
-        .resideInAnyPackage(
-            "io.freshpipe.core..", "io.freshpipe.protocol..", "io.freshpipe.client..")
-        .check(CLASSES);
+    assertThat(DEPENDENCIES)
+        .filteredOn(dependency -> dependency.origin().matches("bench\\.(oracle|check)(\\..*)?"))
+        .filteredOn(dependency -> !getModule(dependency.target()).equals("bench"))
+        .isEmpty();
+  }
+
+  private static String getModule(String packageName) {
+    return packageName.split("\\.", 2)[0];
+  }
+
+  private static List<Dependency> readDependencies() {
+    List<Dependency> dependencies = new ArrayList<>();
+    for (String module : List.of("protocol", "client", "core", "server", "bench", "cli")) {
+      Path root = Path.of("..", module, "src/main/java/io/freshpipe");
+      try (Stream<Path> paths = Files.walk(root)) {
+        for (Path file : paths.filter(path -> path.toString().endsWith(".java")).toList()) {
+          String origin = root.relativize(file.getParent()).toString().replace('/', '.');
+          CLASS_REFERENCE
+              .matcher(Files.readString(file))
+              .results()
+              .map(match -> match.group(1))
+              .filter(target -> !target.equals(origin))
+              .distinct()
+              .forEach(target -> dependencies.add(new Dependency(origin, target, file)));
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return dependencies;
   }
 }

@@ -90,7 +90,6 @@ final class OffsetChecker {
           });
     }
 
-    /** A node of release 0.3.0 answers {@code INVALID_REQUEST}, which ends the check too. */
     private void onResponse(Response response) {
       if (response instanceof Response.Failure failure && failure.code() == ErrorCode.UNAVAILABLE) {
         return;

@@ -158,9 +158,9 @@ record RekeyConflicts(RekeyCopy copy, RekeyRange range, StreamSchema stream) {
 
   /** Returns the changed kinds of one identity's records, by offset. */
   static Map<Long, RecordKind> computeKinds(List<Attempt> records) {
-    // Release 0.3.0 ignores a scan's filter, so both searches can yield a record.
+
     List<Attempt> attempts =
-        records.stream().distinct().sorted(Comparator.comparingLong(Attempt::offset)).toList();
+        records.stream().sorted(Comparator.comparingLong(Attempt::offset)).toList();
     Map<Long, RecordKind> kinds = new HashMap<>();
     Map<@Nullable Object, Attempt> windowStartsByValue = new HashMap<>();
     for (int index = 0; index < attempts.size(); index++) {

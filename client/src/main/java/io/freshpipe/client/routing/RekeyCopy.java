@@ -188,8 +188,7 @@ final class RekeyCopy {
   }
 
   private boolean isEntityInNextList(ByteReader suffix) {
-    // Release 0.3.0 sends no list.
-    return suffix.hasRemaining() && suffix.readList(suffix::readVarInt).contains(range.entityId());
+    return suffix.readList(suffix::readVarInt).contains(range.entityId());
   }
 
   /** Returns the live record of {@code kind}, or {@code event} itself if that is null. */

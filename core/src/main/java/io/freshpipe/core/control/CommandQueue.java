@@ -6,6 +6,7 @@ import io.freshpipe.core.control.ControlMessage.AdminRequest;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
@@ -121,7 +122,7 @@ final class CommandQueue {
         // An erasure with an earlier time would miss records that arrived before it.
         boolean hasReports = command.erasureTiming.pollReports(metadata, startRound, nowNanos);
         long logTime = command.erasureTiming.getMaxLogAppendTime();
-        boolean isLogAhead = logTime > timeMillis + ErasureCommand.TIME_MARGIN_MILLIS;
+        boolean isLogAhead = logTime > timeMillis + Erasure.TIME_MARGIN_MILLIS;
         if (nowNanos - command.receivedNanos <= CATCH_UP_TIMEOUT_NANOS
             && (isLogAhead || !hasReports)) {
           continue;

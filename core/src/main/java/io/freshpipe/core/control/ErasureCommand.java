@@ -20,11 +20,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Adds an {@link Erasure} to the catalog. */
 public final class ErasureCommand {
-  /**
-   * An erasure's time is this far from both its request and its reply, since nodes' cluster times
-   * differ. {@link ErasureTiming} waits for a larger difference.
-   */
-  public static final long TIME_MARGIN_MILLIS = 100;
 
   private static final int MAX_ERASURE_COUNT = 400_000;
   private static final int MAX_KEY_BYTES = 4096;
@@ -67,7 +62,7 @@ public final class ErasureCommand {
             secret,
             keyHash,
             key.length,
-            timeMillis + TIME_MARGIN_MILLIS,
+            timeMillis + Erasure.TIME_MARGIN_MILLIS,
             command.surrogate(),
             Erasure.hashFingerprint(secret, Fingerprints.hashText(key)),
             foldedKey.hash() != keyHash ? foldedKey : null);

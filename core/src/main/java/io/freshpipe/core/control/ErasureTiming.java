@@ -44,8 +44,8 @@ final class ErasureTiming {
   }
 
   /**
-   * Returns whether every running node's cluster time is at most {@link
-   * ErasureCommand#TIME_MARGIN_MILLIS} before the erasure in {@code metadata}, if it has one.
+   * Returns whether every running node's cluster time is at most {@link Erasure#TIME_MARGIN_MILLIS}
+   * before the erasure in {@code metadata}, if it has one.
    */
   boolean haveNodesReachedErasure(ClusterMetadata metadata, long nowNanos) {
     if (erasureTimeMillis == 0) {
@@ -58,8 +58,7 @@ final class ErasureTiming {
     }
     return erasureTimeMillis == 0
         || tracker
-            .findNodesBeforeTime(
-                metadata, erasureTimeMillis - ErasureCommand.TIME_MARGIN_MILLIS, nowNanos)
+            .findNodesBeforeTime(metadata, erasureTimeMillis - Erasure.TIME_MARGIN_MILLIS, nowNanos)
             .isEmpty();
   }
 }

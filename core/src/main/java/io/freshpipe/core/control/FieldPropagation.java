@@ -2,6 +2,7 @@ package io.freshpipe.core.control;
 
 import io.freshpipe.core.partition.CatalogCheck;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamSchema.Field;
 import java.util.ArrayList;
@@ -51,7 +52,7 @@ final class FieldPropagation {
             .anyMatch(outdatedIds -> outdatedIds.size() > 1)) {
       return null;
     }
-    long time = timeMillis + CatalogCheck.MAX_WAIT_MILLIS + ErasureCommand.TIME_MARGIN_MILLIS;
+    long time = timeMillis + CatalogCheck.MAX_WAIT_MILLIS + Erasure.TIME_MARGIN_MILLIS;
     return catalog.withStreams(
         catalog.streams().stream()
             .map(

@@ -17,9 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param oversizedGroupIds the groups in which a read has met an oversized row
  * @param storeProblem why the object store lacks data of the partitions that the node leads, or
  *     null
- * @param purge null from a node of release 0.3.0
- * @param maxLogAppendTime the highest of the node's replicas; 0 from a node of release 0.3.0
- * @param clusterTimeMillis 0 unless it is trusted, and from a node of release 0.3.0
+ * @param maxLogAppendTime the highest of the node's replicas
+ * @param clusterTimeMillis 0 unless it is trusted
  */
 public record NodeHealth(
     @Nullable String startingReason,

@@ -1,6 +1,5 @@
 package io.freshpipe.core.erasure;
 
-import io.freshpipe.core.control.ErasureCommand;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.ErasedEvents.ErasedId;
@@ -209,7 +208,7 @@ public final class ErasedIdSelector {
     // A record that arrived after the erasure may be the resend of a later event, whose first
     // attempt only another partition has. The margin is for the clock of that partition's leader.
     boolean mayBeResend = logAppendTime > erasureTime && (record.isAlias() || !isOwnKey);
-    long minLogAppendTime = mayBeResend ? logAppendTime + ErasureCommand.TIME_MARGIN_MILLIS : 0;
+    long minLogAppendTime = mayBeResend ? logAppendTime + Erasure.TIME_MARGIN_MILLIS : 0;
     if (Math.max(windowEnd, maxCopyTime) <= erasureTime) {
       return;
     }

@@ -1,6 +1,6 @@
 package io.freshpipe.core.partition;
 
-import static io.freshpipe.core.control.ErasureCommand.TIME_MARGIN_MILLIS;
+import static io.freshpipe.protocol.catalog.Erasure.TIME_MARGIN_MILLIS;
 
 import io.freshpipe.core.erasure.ErasedIdSelector;
 import io.freshpipe.core.erasure.ErasedRetries;

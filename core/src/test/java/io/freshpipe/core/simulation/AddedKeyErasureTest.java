@@ -13,9 +13,9 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.ErasureCommand;
 import io.freshpipe.core.control.ErasureRepeater;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.Erasure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -66,7 +66,7 @@ class AddedKeyErasureTest {
     test.runCommand(1, new AdminCommand.Erase("ip", IP, false, 1, 2));
     test.runCommand(1, new AdminCommand.Erase("ip", "other", true, 1, 3));
     waitForBatchRequest();
-    test.timeline.runFor(2 * ErasureCommand.TIME_MARGIN_MILLIS * MILLISECOND);
+    test.timeline.runFor(2 * Erasure.TIME_MARGIN_MILLIS * MILLISECOND);
     test.applyPipeline(1, NEW_KEY);
     test.waitUntilReady("ips", 1);
     writeEvent(2, IP, test.timeline.getWallMillis());
@@ -107,9 +107,9 @@ class AddedKeyErasureTest {
         });
   }
 
-  /** An erasure's id is {@link ErasureCommand#TIME_MARGIN_MILLIS} ahead of the clock. */
+  /** An erasure's id is {@link Erasure#TIME_MARGIN_MILLIS} ahead of the clock. */
   @ParameterizedTest
-  @ValueSource(longs = {0, 2 * ErasureCommand.TIME_MARGIN_MILLIS})
+  @ValueSource(longs = {0, 2 * Erasure.TIME_MARGIN_MILLIS})
   void retryStaysErasedUnderAKeyThatIsAddedAfterTheBatchRequest(long delayMillis) {
     writeEvent(1, "other", startTime);
     test.timeline.runFor(SECOND);

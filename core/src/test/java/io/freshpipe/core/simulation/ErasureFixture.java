@@ -15,9 +15,9 @@ import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
-import io.freshpipe.core.control.ErasureCommand;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.rejected.RejectedRecord;
 import java.io.IOException;
@@ -168,7 +168,7 @@ final class ErasureFixture implements AutoCloseable {
         test.runCommand(
             1, new AdminCommand.Erase(entity, key, isUrgent, random.nextLong(), random.nextLong()));
     assertThat(result.status()).as(result.message()).isEqualTo(AdminResult.Status.OK);
-    test.timeline.runFor(2 * ErasureCommand.TIME_MARGIN_MILLIS * MILLISECOND);
+    test.timeline.runFor(2 * Erasure.TIME_MARGIN_MILLIS * MILLISECOND);
   }
 
   /** Completes a batch, so that the next one waits for a day. */

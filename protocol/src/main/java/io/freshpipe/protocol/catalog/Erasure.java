@@ -27,6 +27,12 @@ public record Erasure(
     long surrogate,
     long fingerprintHash,
     @Nullable FoldedKey foldedKey) {
+  /**
+   * An erasure's time is this far from both its request and its reply, since nodes' cluster times
+   * differ. The metadata leader waits for a larger difference.
+   */
+  public static final long TIME_MARGIN_MILLIS = 100;
+
   private static final ThreadLocal<MessageDigest> DIGEST =
       ThreadLocal.withInitial(Erasure::createDigest);
 

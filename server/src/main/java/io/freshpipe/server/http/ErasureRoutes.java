@@ -170,8 +170,7 @@ final class ErasureRoutes {
           }
           return erasure.id();
         },
-        CompletableFuture.delayedExecutor(
-            2 * ErasureCommand.TIME_MARGIN_MILLIS, TimeUnit.MILLISECONDS));
+        CompletableFuture.delayedExecutor(2 * Erasure.TIME_MARGIN_MILLIS, TimeUnit.MILLISECONDS));
   }
 
   private ApiResponse describeErasure(long id) {

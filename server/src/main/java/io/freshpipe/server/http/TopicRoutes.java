@@ -181,10 +181,6 @@ final class TopicRoutes {
                 throw new ApiException(
                     HttpResponseStatus.CONFLICT,
                     "the topic's reader has not started; see 'freshpipe status'");
-              } else if (!state.get().acceptedSchemaIds().containsAll(schemaIds)) {
-                throw new ApiException(
-                    HttpResponseStatus.CONFLICT,
-                    "the metadata leader runs release 0.3.0; upgrade that node first");
               }
               return Optional.of(
                   "accepted that the records with the schema ids "
