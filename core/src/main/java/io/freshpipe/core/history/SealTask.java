@@ -3,6 +3,7 @@ package io.freshpipe.core.history;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.StagedRecord;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
@@ -69,9 +70,11 @@ final class SealTask implements SlicedTask<Segment> {
   private void collectRecords(RecordBatch batch) {
     requireNextOffset(batch.firstOffset());
     batch.resetCursor(cursor);
-    while (cursor.next()) {
-      selectRun(SegmentFormat.computeSectionId(cursor.getStreamId(), cursor.getEntityId()))
-          .addRecord(cursor, nextOffset++, batch.backfill());
+    for (; cursor.next(); nextOffset++) {
+      if (cursor.getStreamId() != StagedRecord.STREAM_ID) {
+        selectRun(SegmentFormat.computeSectionId(cursor.getStreamId(), cursor.getEntityId()))
+            .addRecord(cursor, nextOffset, batch.backfill());
+      }
     }
     requireNextOffset(batch.getLastOffset() + 1);
     maxLogAppendTime = Math.max(maxLogAppendTime, batch.logAppendTime());

@@ -22,6 +22,7 @@ import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.StagedRecord;
 import io.freshpipe.protocol.rejected.RejectedFormat;
 import java.util.HashMap;
 import java.util.List;
@@ -50,6 +51,7 @@ public final class PartitionLog implements RaftListener {
   private final LogStartTracker starts;
   private final ManifestTracker manifests;
   private final SplitTracker splits;
+  private final StagingTracker staging = new StagingTracker();
   private final SplitParent splitParent;
   private final SplitChild splitChild;
   private final WalPurger purger;
@@ -336,7 +338,7 @@ public final class PartitionLog implements RaftListener {
     }
     // The table is loaded from history and the unsealed entries, so no entry may move between them.
     if (!recentIds.isLoading() && history.isLoaded()) {
-      archiver.sealIfDue(mark, nowNanos);
+      archiver.sealIfDue(findSealableMark(), nowNanos);
       archiver.compactIfDue(Math.min(sampledProcessedIndex, splitParent.getCopiedIndex()));
     }
     recentEntries.discardExpired(nowNanos, host.getLimits().canKeepCompactedEntries());
@@ -425,6 +427,7 @@ public final class PartitionLog implements RaftListener {
     lastOffset = batch.firstOffset() - 1;
     lastBatchIndex = 0;
     recentIds.discardBatch(batch);
+    staging.discardFrom(batch.firstOffset());
   }
 
   @Override
@@ -498,6 +501,7 @@ public final class PartitionLog implements RaftListener {
     starts.loadStarts();
     manifests.loadManifests();
     splits.loadPoints();
+    staging.clear();
     lastBatchIndex = 0;
     lastOffset = mark.getOffset();
     recentIds.addUncountedRange(lastLogAppendTime, mark.getLogAppendTime());
@@ -516,6 +520,7 @@ public final class PartitionLog implements RaftListener {
           new IndexedWatermark(
               index, new Watermark(skip.offset(), skip.logAppendTime(), Watermark.NO_PROOF));
       archiver.compactThrough(mark);
+      staging.clear();
       restartFromSnapshot();
     }
   }
@@ -636,6 +641,31 @@ public final class PartitionLog implements RaftListener {
     return erasedIds;
   }
 
+  /** Returns whether a key whose rekey awaits the confirmation has staged records here. */
+  public boolean delaysRekeyEnd() {
+    return staging.findFirstPendingOffset(mark.getOffset()) < Long.MAX_VALUE
+        && host.getCatalog().streams().stream()
+            .flatMap(stream -> stream.keys().stream())
+            .anyMatch(key -> key.progress() != null && key.progress().releasesRecords());
+  }
+
+  /** Returns the log's mark, or an earlier one that precedes the first pending staged record. */
+  private IndexedWatermark findSealableMark() {
+    long pendingOffset = staging.findFirstPendingOffset(mark.getOffset());
+    if (pendingOffset > mark.getOffset()) {
+      return mark;
+    }
+    IndexedWatermark sealable = getSealedMark();
+    while (sealable.getOffset() < pendingOffset - 1) {
+      sealable = sealable.advance(getBatch(sealable.index() + 1));
+    }
+    return sealable;
+  }
+
+  StagingTracker getStaging() {
+    return staging;
+  }
+
   WalPurger getWalPurger() {
     return purger;
   }
@@ -730,6 +760,8 @@ public final class PartitionLog implements RaftListener {
       oldestEventTimes.addTime(record.getStreamId(), record.getTimeMillis());
       if (record.getEntityId() == RejectedFormat.ENTITY_ID) {
         lastRejectedOffsets.put(record.getStreamId(), batch.getLastOffset());
+      } else if (record.getStreamId() == StagedRecord.STREAM_ID) {
+        staging.addRecord(record, batch.firstOffset());
       }
     }
     lastOffset = batch.getLastOffset();

@@ -12,14 +12,30 @@ import org.jspecify.annotations.Nullable;
  */
 public record RekeyProgress(
     long startVersion, List<Partition> partitions, @Nullable Phase phase, long phaseVersion) {
-  /** A rekey ends from {@code FINISHING}. A hold that times out returns to {@code COPYING}. */
+  /**
+   * From feature level 5, a rekey passes from {@code COPYING} through the phases of the handover,
+   * {@code OFFERING} to {@code CONFIRMING}, and ends. At level 4 it ends from {@code FINISHING},
+   * and a hold that times out returns to {@code COPYING}.
+   */
   public enum Phase {
     /** Producers write without the key, and the copies follow them. */
     COPYING,
     /** Leaders hold the stream's writes. A later leader may not know that yet. */
     FENCING,
     /** Every later leader holds them too, so the last events can be copied. */
-    FINISHING
+    FINISHING,
+    /** Producers begin to write the key, and leaders stage its records. */
+    OFFERING,
+    /** Leaders refuse a write that lacks the key. A later leader may not know that yet. */
+    REQUIRING,
+    /** Every later leader refuses it too, so the last events can be copied. */
+    COMPLETING,
+    /**
+     * The copies are complete, and leaders append what they staged. A later one may still stage.
+     */
+    RELEASING,
+    /** No later leader stages, so the rekey ends once no log has a pending record. */
+    CONFIRMING
   }
 
   /**
@@ -51,6 +67,19 @@ public record RekeyProgress(
 
   public boolean holdsWrites() {
     return phase == Phase.FENCING || phase == Phase.FINISHING;
+  }
+
+  /** Returns whether producers write the key, although the rekey has not ended. */
+  public boolean isHandover() {
+    return stagesRecords() || releasesRecords();
+  }
+
+  public boolean stagesRecords() {
+    return phase == Phase.OFFERING || phase == Phase.REQUIRING || phase == Phase.COMPLETING;
+  }
+
+  public boolean releasesRecords() {
+    return phase == Phase.RELEASING || phase == Phase.CONFIRMING;
   }
 
   public RekeyProgress withPartitions(List<Partition> newPartitions) {
