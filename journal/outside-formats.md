@@ -14,3 +14,20 @@ An independent tester (a model) ran 21 public bug reports of other consumers aga
 | `{"type": "Address"}` stopped a topic. | Avro 1.12.2 refuses that form. | 1.12.1. Rewriting schemas would need a second parser. |
 | A config provider was refused. | Settings were checked before their placeholders were resolved. | They are resolved first, so the resolved secrets are also redacted. |
 | The registry's client ignored a TLS setting, redirects and `Retry-After`. | Only Kafka's `SSLContext` was used, and the JDK's client always checks host names. | Its own trust manager, for an empty algorithm. Refusing the setting would have stopped upgraded nodes that have it. |
+| Nothing was uploaded on EKS. | The SDK loads its `sts` module by name, and the package lacked it. | The module. |
+| Object Lock refused every upload. | Checksums were off, since not every server has the SDK's default. | `Content-MD5`, which all have. Parts now also have equal sizes. A cluster without a store identity shows the refusal of its own put. |
+| A repeated deletion failed. | Google's store answers 404. | That is success. |
+
+## Versioned buckets
+
+An erasure was `COMPLETE` while noncurrent versions had the key, since a deletion there only adds a marker.
+
+| option | verdict |
+| --- | --- |
+| Delete every version in each deletion. | No. It misses what 0.4.0 left, fails every collection under Object Lock, and takes versioning from users who erase nothing. |
+| Refuse erasures in such a bucket. | No. Many companies require versioning. |
+| Sweep the versions at the end of each collection, once the cluster has erased a key. | Chosen. The purge already follows keys until they are gone, so a refused version keeps the erasure waiting. Later sweeps cover deleted backups. |
+
+The sweep spares every key that a manifest or a backup names, since its version may be the only copy after a mistaken deletion.
+A bucket counts as versioned once an answer has a version id or a delete marker, so other buckets need no new permission.
+A test on SeaweedFS 4.18 found that it lists an object from before versioning as current, even under a delete marker. So a key with a current marker has no current version, whatever the listing says.

@@ -43,7 +43,30 @@ class ObjectStoreIntegrationTest {
       server.startServer();
       assertStoreContract(server.openStore());
       assertClusterRestores(server.formatNodeConfig(), true);
+      assertVersionsAreDeleted(server);
     }
+  }
+
+  private static void assertVersionsAreDeleted(S3Fixture server) throws IOException {
+    ObjectStore store = server.openStore();
+    store.writeObject("v/unversioned", new byte[1]);
+    assertThat(store.listNoncurrentVersions("v")).isEmpty();
+    server.enableVersioning();
+    for (String key : List.of("v/deleted", "v/deleted", "v/kept", "v/kept")) {
+      store.writeObject(key, new byte[1]);
+    }
+    store.deleteObject("v/deleted");
+    store.deleteObject("v/unversioned");
+
+    // Four objects and two delete markers.
+    List<ObjectStore.Version> versions = store.listNoncurrentVersions("v");
+    assertThat(versions).hasSize(6);
+    for (ObjectStore.Version version : versions) {
+      store.deleteVersion(version);
+      assertThat(store.listObjects("v")).noneMatch(object -> object.name().equals("v/deleted"));
+    }
+    assertThat(store.listObjects("v")).containsExactly(new FileStore.FileInfo("v/kept", 1));
+    assertThat(store.listNoncurrentVersions("v")).isEmpty();
   }
 
   private static void assertStoreContract(ObjectStore store) throws IOException {

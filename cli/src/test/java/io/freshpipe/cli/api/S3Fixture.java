@@ -8,12 +8,18 @@ import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.server.config.NodeConfigFile;
 import io.freshpipe.server.objects.ObjectStores;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 
 /** A SeaweedFS process that serves S3 on loopback ports, with one bucket. */
 final class S3Fixture implements AutoCloseable {
@@ -47,6 +53,24 @@ final class S3Fixture implements AutoCloseable {
     return ObjectStores.openStore(
         NodeConfigFile.readObjectStore(
             Files.writeString(directory.resolve("store.yaml"), formatNodeConfig())));
+  }
+
+  void enableVersioning() {
+    try (S3Client client =
+        S3Client.builder()
+            .defaultsMode(DefaultsMode.STANDARD)
+            .region(Region.US_EAST_1)
+            .endpointOverride(URI.create("http://127.0.0.1:" + basePort))
+            .forcePathStyle(true)
+            .credentialsProvider(() -> AwsBasicCredentials.create("test", "test-secret"))
+            .build()) {
+      client.putBucketVersioning(
+          request ->
+              request
+                  .bucket("history")
+                  .versioningConfiguration(
+                      versioning -> versioning.status(BucketVersioningStatus.ENABLED)));
+    }
   }
 
   void startServer() throws IOException {

@@ -129,6 +129,16 @@ public final class IoMeter {
     public void deleteObject(String key) throws IOException {
       store.deleteObject(key);
     }
+
+    @Override
+    public List<Version> listNoncurrentVersions(String directory) throws IOException {
+      return store.listNoncurrentVersions(directory);
+    }
+
+    @Override
+    public void deleteVersion(Version version) throws IOException {
+      store.deleteVersion(version);
+    }
   }
 
   private record MeteredWriter(FileStore.Writer writer) implements FileStore.Writer {

@@ -8,6 +8,7 @@ import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.control.MetadataGuard;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.control.PeerGate;
+import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.objects.IdentifiedStore;
 import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.raft.RaftGroup;
@@ -161,6 +162,7 @@ final class ControlService implements ControlHost {
       throws IOException {
     if (objectStore != null && UploadHistory.hasOwnId(history)) {
       StoredInvalidRecords.replaceRecords(objectStore, history, records, timeMillis);
+      ClusterKey.deleteInvalidRecordVersions(objectStore);
     }
   }
 

@@ -51,6 +51,24 @@ public record ClusterKey(Kind kind, HistoryId owner, long number) {
         .toList();
   }
 
+  /** Deletes the noncurrent versions of the invalid records that belong to no backup. */
+  public static void deleteInvalidRecordVersions(ObjectStore store) throws IOException {
+    List<ObjectStore.Version> versions =
+        store.listNoncurrentVersions(Kind.INVALID_RECORDS.getDirectory());
+    List<String> backupIds =
+        versions.isEmpty()
+            ? List.of()
+            : listKeys(store, Kind.BACKUPS).stream()
+                .map(key -> ObjectKey.formatId(key.owner()))
+                .toList();
+    for (ObjectStore.Version version : versions) {
+      Matcher name = PATTERN.matcher(version.key());
+      if (name.matches() && !backupIds.contains(name.group(1))) {
+        store.deleteVersion(version);
+      }
+    }
+  }
+
   public String format() {
     return kind.getDirectory() + "/" + ObjectKey.formatId(owner) + "-" + number;
   }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,8 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
   private final ClusterHistory history;
   private final Set<ObjectKey> expiredKeys;
   private final PartitionSplit split;
+  private final VersionSweep sweep;
+  private final boolean deletesVersions;
   private final Deque<Step> steps = new ArrayDeque<>();
   private final Set<ObjectKey> unusedKeys = new LinkedHashSet<>();
   private final Set<String> namedKeys = new HashSet<>();
@@ -53,6 +56,7 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
    * @param neededTails those with records that no manifest has yet
    * @param keptSegments those that exist, and that a cluster or a backup needs
    * @param pinnedTails those that only backups need
+   * @param versions the noncurrent versions of unused segments and tails
    */
   public record Result(
       Set<ObjectKey> unusedKeys,
@@ -60,7 +64,8 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
       boolean isManifestStored,
       Set<ObjectKey> neededTails,
       Map<ObjectKey, StoredObject> keptSegments,
-      Set<ObjectKey> pinnedTails) {}
+      Set<ObjectKey> pinnedTails,
+      VersionSweep.Result versions) {}
 
   private interface Step {
     void run() throws IOException;
@@ -72,6 +77,7 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
    *
    * @param ownKey the key under which it has stored {@code ownManifest}
    * @param expiredKeys unused objects of earlier passes, which are deleted if they are still unused
+   * @param deletesVersions whether a bucket with versioning must also lose the deleted objects
    */
   public CollectionTask(
       ObjectStore store,
@@ -79,7 +85,30 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
       ObjectManifest ownManifest,
       ClusterHistory history,
       Set<ObjectKey> expiredKeys,
-      PartitionSplit split) {
+      PartitionSplit split,
+      boolean deletesVersions) {
+    this(
+        store,
+        ownKey,
+        ownManifest,
+        history,
+        expiredKeys,
+        split,
+        deletesVersions,
+        new VersionSweep(store));
+  }
+
+  private CollectionTask(
+      ObjectStore store,
+      ObjectKey ownKey,
+      ObjectManifest ownManifest,
+      ClusterHistory history,
+      Set<ObjectKey> expiredKeys,
+      PartitionSplit split,
+      boolean deletesVersions,
+      VersionSweep sweep) {
+    this.deletesVersions = deletesVersions;
+    this.sweep = sweep;
     this.split = split;
     this.store = store;
     this.ownKey = ownKey;
@@ -107,14 +136,17 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
       steps.removeFirst().run();
       return null;
     }
-
-    return new Result(
-        unusedKeys,
-        ownManifest.findLostObjects(ownKey.partition(), segmentSizes),
-        isManifestStored,
-        neededTails,
-        namedSegments,
-        pinnedTails);
+    VersionSweep.Result versions = sweep.runStep();
+    return versions == null
+        ? null
+        : new Result(
+            unusedKeys,
+            ownManifest.findLostObjects(ownKey.partition(), segmentSizes),
+            isManifestStored,
+            neededTails,
+            namedSegments,
+            pinnedTails,
+            versions);
   }
 
   private void listSegments() throws IOException {
@@ -196,6 +228,7 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
           .forEach(this::addDeletion);
     }
     listTails(child);
+    sweepVersions(child, key -> history.isValid(key.owner()) && !split.precedesTerm(key.term()));
   }
 
   private void listTails(int partition) throws IOException {
@@ -241,7 +274,7 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
   }
 
   private void readTailPins() throws IOException {
-    if (!obsoleteTails.isEmpty() || !unusedKeys.isEmpty()) {
+    if (!obsoleteTails.isEmpty() || !unusedKeys.isEmpty() || deletesVersions) {
       namedKeys.addAll(TailPins.readKeys(store, _ -> true));
     }
   }
@@ -264,6 +297,27 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
     unusedKeys.removeIf(key -> namedKeys.contains(key.format()));
     unusedKeys.stream().filter(expiredKeys::contains).forEach(this::addDeletion);
     unusedKeys.removeAll(expiredKeys);
+    sweepVersions(
+        ownKey.partition(),
+        key ->
+            key.kind() == ObjectKey.Kind.SEGMENTS
+                ? !mayBeCommittedLater(key)
+                : history.isValid(key.owner()) || !newestByOwner.containsKey(key.owner()));
+  }
+
+  /** Only segments and tails have events. The sweep follows all other steps. */
+  private void sweepVersions(int partition, Predicate<ObjectKey> isUnused) {
+    if (!deletesVersions) {
+      return;
+    }
+    for (ObjectKey.Kind kind : List.of(ObjectKey.Kind.SEGMENTS, ObjectKey.Kind.TAILS)) {
+      sweep.addDirectory(
+          kind.getDirectory() + "/" + partition,
+          name -> {
+            ObjectKey key = ObjectKey.parseKey(kind, name);
+            return key != null && !namedKeys.contains(name) && isUnused.test(key);
+          });
+    }
   }
 
   /**
@@ -286,18 +340,20 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
                 ObjectManifest.EMPTY,
                 ClusterHistory.INITIAL,
                 expiredKeys,
-                split);
+                split,
+                deletesVersions,
+                sweep);
         steps.addLast(() -> runOtherPartition(task));
       }
     }
   }
 
   private void runOtherPartition(CollectionTask task) throws IOException {
-    Result result = task.runSlice();
-    if (result == null) {
-      steps.addFirst(() -> runOtherPartition(task));
+    if (task.steps.isEmpty()) {
+      unusedKeys.addAll(task.unusedKeys);
     } else {
-      unusedKeys.addAll(result.unusedKeys());
+      task.steps.removeFirst().run();
+      steps.addFirst(() -> runOtherPartition(task));
     }
   }
 

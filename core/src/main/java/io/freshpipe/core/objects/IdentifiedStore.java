@@ -23,6 +23,7 @@ public final class IdentifiedStore implements ObjectStore {
   private final ObjectStore store;
   private final NodeClock clock;
   private volatile @Nullable Expectation expectation;
+  private volatile @Nullable IOException adoptionFailure;
   private volatile long nextCheckNanos = Long.MIN_VALUE;
 
   /**
@@ -53,8 +54,14 @@ public final class IdentifiedStore implements ObjectStore {
       hasId = false;
     }
     if (!hasId) {
-      store.writeObject(formatKey(newId), new byte[0]);
+      try {
+        store.writeObject(formatKey(newId), new byte[0]);
+      } catch (IOException e) {
+        adoptionFailure = e;
+        throw e;
+      }
     }
+    adoptionFailure = null;
     // Clusters that adopt a store at the same time may each write one. None is ever deleted.
     return listIds().stream()
         .min(Comparator.naturalOrder())
@@ -66,6 +73,13 @@ public final class IdentifiedStore implements ObjectStore {
     store.listObjects(DIRECTORY);
     return new IOException(
         "the metadata leader has yet to record the object store's identity, for which it must be able to put an object");
+  }
+
+  /** Throws the store's own failure unless it accepts an object. */
+  public static void checkWriteAccess(ObjectStore store) throws IOException {
+    String key = DIRECTORY + "/write-check";
+    store.writeObject(key, new byte[0]);
+    store.deleteObject(key);
   }
 
   public static String formatKey(long storeId) {
@@ -122,6 +136,18 @@ public final class IdentifiedStore implements ObjectStore {
     requireIdentity(true);
   }
 
+  @Override
+  public List<Version> listNoncurrentVersions(String directory) throws IOException {
+    requireIdentity(false);
+    return store.listNoncurrentVersions(directory);
+  }
+
+  @Override
+  public void deleteVersion(Version version) throws IOException {
+    requireIdentity(true);
+    store.deleteVersion(version);
+  }
+
   private List<Long> listIds() throws IOException {
     return store.listObjects(DIRECTORY).stream()
         .map(object -> KEY_PATTERN.matcher(object.name()))
@@ -138,7 +164,10 @@ public final class IdentifiedStore implements ObjectStore {
     Long storeId = expected.storeId();
     if (storeId == null) {
       if (isChange && expected.isRequired()) {
-        throw explainMissingId(store);
+        IOException failure = adoptionFailure;
+        throw failure == null
+            ? explainMissingId(store)
+            : new IOException(failure.getMessage(), failure);
       }
       return;
     }

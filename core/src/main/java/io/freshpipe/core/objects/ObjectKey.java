@@ -117,20 +117,26 @@ public record ObjectKey(
         + lastOffset;
   }
 
+  /** Returns null for another program's object. */
+  static @Nullable ObjectKey parseKey(Kind kind, String text) {
+    Matcher name = PATTERN.matcher(text);
+    return name.matches()
+        ? new ObjectKey(
+            kind,
+            Integer.parseInt(name.group(1)),
+            parseId(name.group(2)),
+            Long.parseLong(name.group(3)),
+            Long.parseLong(name.group(4)),
+            Long.parseLong(name.group(5)))
+        : null;
+  }
+
   private static Map<ObjectKey, Long> parseListing(Kind kind, List<FileStore.FileInfo> listing) {
     Map<ObjectKey, Long> sizes = new LinkedHashMap<>();
     for (FileStore.FileInfo object : listing) {
-      Matcher name = PATTERN.matcher(object.name());
-      if (name.matches()) {
-        sizes.put(
-            new ObjectKey(
-                kind,
-                Integer.parseInt(name.group(1)),
-                parseId(name.group(2)),
-                Long.parseLong(name.group(3)),
-                Long.parseLong(name.group(4)),
-                Long.parseLong(name.group(5))),
-            object.sizeBytes());
+      ObjectKey key = parseKey(kind, object.name());
+      if (key != null) {
+        sizes.put(key, object.sizeBytes());
       }
     }
     return sizes;

@@ -2,9 +2,11 @@ package io.freshpipe.core.partition;
 
 import io.freshpipe.core.objects.CollectionTask;
 import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.objects.VersionSweep;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows a leader's collections until the objects that a batch of erasures has replaced are
@@ -17,16 +19,23 @@ final class ObjectPurge {
   private long startNanos;
   private long trackedId;
   private long trackedTerm;
-  private final Set<ObjectKey> remainingKeys = new HashSet<>();
+  private final Set<String> remainingKeys = new HashSet<>();
   private long neededTailCount;
+  private @Nullable String versionFailure;
 
   /**
    * Takes a collection whose manifest had applied {@code erasureId}, and had all records from
    * before its batch.
    */
   void recordCollection(long erasureId, long term, CollectionTask.Result result, long nowNanos) {
-    Set<ObjectKey> keys = new HashSet<>(result.unusedKeys());
-    keys.addAll(result.neededTails());
+    VersionSweep.Result versions = result.versions();
+    versionFailure = versions.failure();
+    if (!versions.isListed()) {
+      return;
+    }
+    Set<String> keys = new HashSet<>(versions.remainingKeys());
+    result.unusedKeys().forEach(key -> keys.add(key.format()));
+    result.neededTails().forEach(key -> keys.add(key.format()));
     if (erasureId != trackedId || term != trackedTerm) {
       startNanos = nowNanos;
       trackedId = erasureId;
@@ -34,7 +43,19 @@ final class ObjectPurge {
       remainingKeys.addAll(keys);
     }
     remainingKeys.retainAll(keys);
-    neededTailCount = result.neededTails().stream().filter(remainingKeys::contains).count();
+    neededTailCount =
+        result.neededTails().stream()
+            .map(ObjectKey::format)
+            .filter(remainingKeys::contains)
+            .count();
+    if (remainingKeys.isEmpty()) {
+      versionFailure = null;
+    }
+  }
+
+  /** Returns why the store has refused to list or delete a noncurrent version, or null. */
+  @Nullable String getVersionFailure() {
+    return versionFailure;
   }
 
   /** Returns how many remaining objects are tails with records that no manifest has yet. */

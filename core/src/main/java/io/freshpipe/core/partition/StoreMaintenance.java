@@ -43,6 +43,9 @@ final class StoreMaintenance {
    */
   private static final long PURGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** Object Lock may refuse a deletion for days. */
+  private static final long REFUSED_PURGE_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private static final long SEARCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final ObjectPurge purge = new ObjectPurge();
@@ -99,6 +102,10 @@ final class StoreMaintenance {
   @Nullable String findPurgeWaitReason() {
     if (!group.isLeader()) {
       return null;
+    }
+    if (purge.getVersionFailure() != null) {
+      return "partition %d cannot delete the noncurrent versions that the bucket's versioning keeps; permit s3:ListBucketVersions and s3:DeleteObjectVersion, or wait until Object Lock releases them: %s"
+          .formatted(group.getGroupId(), purge.getVersionFailure());
     }
     int overdueCount = purge.countOverdueKeys(host.getNowNanos());
     if (overdueCount > 0) {
@@ -330,7 +337,13 @@ final class StoreMaintenance {
             .collect(Collectors.toSet());
     submitTask(
         new CollectionTask(
-            storage.store(), key, storedManifest, history, expiredKeys, host.getSplit()),
+            storage.store(),
+            key,
+            storedManifest,
+            history,
+            expiredKeys,
+            host.getSplit(),
+            /* deletesVersions= */ host.getCatalog().getErasureProgress().batchId() > 0),
         result -> {
           scheduleNextCollection();
           tails.setCollectionProblem(log, null);
@@ -346,6 +359,9 @@ final class StoreMaintenance {
             tails.forgetUploads();
           } else if (erasureId != 0) {
             purge.recordCollection(erasureId, key.term(), result, nowNanos);
+            if (purge.getVersionFailure() != null) {
+              nextPurgeNanos = host.getNowNanos() + REFUSED_PURGE_INTERVAL_NANOS;
+            }
           }
         },
         cause -> {

@@ -26,6 +26,20 @@ public interface ObjectStore {
   /** Deletes an object, if it exists. */
   void deleteObject(String key) throws IOException;
 
+  /** What a bucket with versioning keeps of a deleted or overwritten object. */
+  record Version(String key, String id) {}
+
+  /**
+   * Returns the versions under {@code directory} that are no current object, oldest first. Deleting
+   * them in that order makes no deleted object current again.
+   */
+  default List<Version> listNoncurrentVersions(String directory) throws IOException {
+    return List.of();
+  }
+
+  /** Deletes a version for good, if it exists. */
+  default void deleteVersion(Version version) throws IOException {}
+
   /**
    * Returns for how long one check of the store's identity holds. A mount can vanish at any time.
    */

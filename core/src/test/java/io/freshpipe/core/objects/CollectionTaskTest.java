@@ -3,8 +3,8 @@ package io.freshpipe.core.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.runtime.FileStore;
-import io.freshpipe.core.runtime.MemoryObjectStore;
 import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.core.runtime.VersionedObjectStore;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
@@ -18,7 +18,7 @@ class CollectionTaskTest {
   private static final HistoryId OTHER_ID = new HistoryId(5, 2);
   private static final long TERM = 4;
 
-  private final MemoryObjectStore store = new MemoryObjectStore();
+  private final VersionedObjectStore store = new VersionedObjectStore();
 
   @Test
   void keepsUncommittedUploadOfLaterTerm() throws IOException {
@@ -68,6 +68,21 @@ class CollectionTaskTest {
   }
 
   @Test
+  void keepsTheVersionOfANeededSegmentThatWasDeletedByMistake() throws IOException {
+    StoredObject needed = uploadSegment(OWN_ID, TERM - 1);
+    uploadSegment(OWN_ID, TERM - 2);
+    ObjectKey pinKey = new ObjectKey(ObjectKey.Kind.PINS, 0, OTHER_ID, 1, 1, 1);
+    new ObjectManifest(List.of(needed)).writeObject(store, pinKey, 0);
+    store.deleteObject(needed.formatKey(0));
+    assertThat(collectAndList("segments")).isEmpty();
+    assertThat(store.deletedContents).containsOnlyKeys(needed.formatKey(0));
+
+    store.deleteObject(pinKey.format());
+    collectAndList("segments");
+    assertThat(store.listNoncurrentVersions("segments")).isEmpty();
+  }
+
+  @Test
   void ignoresObjectsOfOtherPrograms() throws IOException {
     store.writeObject("segments/0/notes.txt", new byte[1]);
 
@@ -100,7 +115,8 @@ class CollectionTaskTest {
                       ObjectManifest.EMPTY,
                       ClusterHistory.INITIAL.withId(OWN_ID, false),
                       expiredKeys,
-                      PartitionSplit.createInitial(2)))
+                      PartitionSplit.createInitial(2),
+                      /* deletesVersions= */ true))
               .unusedKeys();
     }
     return store.listObjects(directory).stream().map(FileStore.FileInfo::name).toList();

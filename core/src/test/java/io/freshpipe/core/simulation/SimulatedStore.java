@@ -137,6 +137,16 @@ final class SimulatedStore implements ObjectStore {
         });
   }
 
+  @Override
+  public List<Version> listNoncurrentVersions(String directory) throws IOException {
+    return objects.listNoncurrentVersions(directory);
+  }
+
+  @Override
+  public void deleteVersion(Version version) throws IOException {
+    objects.deleteVersion(version);
+  }
+
   private void applyChange(Runnable change) throws IOException {
     try {
       injectError();

@@ -10,6 +10,7 @@ import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.objects.AcceptedLosses;
+import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.objects.ErasureOwners;
 import io.freshpipe.core.objects.IdentifiedStore;
 import io.freshpipe.core.objects.ObjectKey;
@@ -309,6 +310,7 @@ public final class BackupService {
       throw new IOException("this node cannot confirm that its metadata is current");
     }
     if (metadata.lacksStoreId()) {
+      IdentifiedStore.checkWriteAccess(store);
       throw IdentifiedStore.explainMissingId(store);
     }
     return metadata;
@@ -351,6 +353,9 @@ public final class BackupService {
     invalidRecords.updateCopy(metadata, timeMillis);
     if (positionCount++ % POSITIONS_PER_DELETION == 0) {
       UploadHistory.deleteOutdatedObjects(store, metadata.history(), timeMillis);
+      if (metadata.catalog().getErasureProgress().batchId() > 0) {
+        ClusterKey.deleteInvalidRecordVersions(store);
+      }
     }
   }
 }

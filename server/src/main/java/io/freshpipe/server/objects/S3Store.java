@@ -10,9 +10,17 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -26,18 +34,25 @@ import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.DeleteMarkerEntry;
+import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectVersion;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** An {@link ObjectStore} under a prefix of an S3 bucket. */
 final class S3Store implements ObjectStore {
-  /** S3's minimum for every part but the last. */
+  /** S3's minimum for every part but the last. Some servers require those to be equal. */
   private static final int PART_BYTES = 5 << 20;
 
   /** Leaves connections to uploads and replays while a backup command runs. */
   private static final int MAX_CONNECTION_COUNT = 2 * ConcurrentRequests.MAX_REQUEST_COUNT;
 
   private static final int RANGE_NOT_SATISFIABLE = 416;
+  private static final Set<Integer> UNSUPPORTED_STATUS_CODES = Set.of(400, 403, 404, 405, 501);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
@@ -51,6 +66,8 @@ final class S3Store implements ObjectStore {
   private final String bucket;
   private final String prefix;
   private volatile @Nullable Outage outage;
+  // Whether an answer has shown that the bucket has versioning, or once had it.
+  private volatile boolean isVersioned;
 
   private record Outage(SdkClientException cause, long startNanos) {}
 
@@ -69,7 +86,7 @@ final class S3Store implements ObjectStore {
                         ObjectStoreConfig.readCredentials(credentialsFile)))
             .endpointOverride(config.endpoint())
             .forcePathStyle(config.endpoint() != null)
-            // Every object has its own checksums, and not every server supports S3's.
+            // Not every server supports the SDK's default checksums.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .httpClientBuilder(
@@ -124,8 +141,81 @@ final class S3Store implements ObjectStore {
 
   @Override
   public void deleteObject(String key) throws IOException {
-    sendRequest(
-        key, () -> client.deleteObject(request -> request.bucket(bucket).key(prefix + key)));
+    sendDeletion(key, null);
+  }
+
+  /** A bucket without versioning needs no permission for this, and its server no support. */
+  @Override
+  public List<Version> listNoncurrentVersions(String directory) throws IOException {
+    return sendRequest(
+        directory,
+        () -> {
+          try {
+            return listVersions(directory);
+          } catch (S3Exception e) {
+            if (!isVersioned && UNSUPPORTED_STATUS_CODES.contains(e.statusCode())) {
+              return List.of();
+            }
+            throw e;
+          }
+        });
+  }
+
+  @Override
+  public void deleteVersion(Version version) throws IOException {
+    sendDeletion(version.key(), version.id());
+  }
+
+  /** A key's delete markers follow its contents, which their deletion would make current. */
+  private List<Version> listVersions(String directory) {
+    List<ObjectVersion> contents = new ArrayList<>();
+    Map<String, Set<String>> idsByKey = new LinkedHashMap<>();
+    List<DeleteMarkerEntry> markers = new ArrayList<>();
+    for (ListObjectVersionsResponse page :
+        client.listObjectVersionsPaginator(
+            request -> request.bucket(bucket).prefix(prefix + directory + "/"))) {
+      contents.addAll(page.versions());
+      markers.addAll(page.deleteMarkers());
+    }
+    // SeaweedFS calls an object from before the bucket's versioning current, even under a marker.
+    Set<String> deletedKeys =
+        markers.stream()
+            .filter(marker -> Boolean.TRUE.equals(marker.isLatest()))
+            .map(DeleteMarkerEntry::key)
+            .collect(Collectors.toSet());
+    contents.removeIf(
+        version ->
+            !Boolean.FALSE.equals(version.isLatest()) && !deletedKeys.contains(version.key()));
+    contents.sort(
+        Comparator.comparing(
+            ObjectVersion::lastModified, Comparator.nullsFirst(Comparator.naturalOrder())));
+    BiConsumer<String, String> addId =
+        (key, id) ->
+            idsByKey
+                .computeIfAbsent(key.substring(prefix.length()), _ -> new LinkedHashSet<>())
+                // A request without an id would delete the current object.
+                .add(Objects.requireNonNullElse(id, "null"));
+    contents.forEach(version -> addId.accept(version.key(), version.versionId()));
+    markers.forEach(marker -> addId.accept(marker.key(), marker.versionId()));
+    List<Version> versions = new ArrayList<>();
+    idsByKey.forEach((key, ids) -> ids.forEach(id -> versions.add(new Version(key, id))));
+    return versions;
+  }
+
+  private void sendDeletion(String key, @Nullable String versionId) throws IOException {
+    try {
+      DeleteObjectResponse response =
+          sendRequest(
+              key,
+              () ->
+                  client.deleteObject(
+                      request -> request.bucket(bucket).key(prefix + key).versionId(versionId)));
+      if (Boolean.TRUE.equals(response.deleteMarker())) {
+        isVersioned = true;
+      }
+    } catch (MissingObjectException _) {
+      // Google Cloud Storage answers so for an absent object, also in the SDK's own retry.
+    }
   }
 
   /** The bucket and prefix are fixed, and a check costs a request. */
@@ -169,20 +259,30 @@ final class S3Store implements ObjectStore {
 
     @Override
     public void write(byte[] source, int start, int length) throws IOException {
-      if (buffer.getSize() >= PART_BYTES) {
-        uploadPart();
+      for (int end = start + length, position = start; position < end; ) {
+        if (buffer.getSize() == PART_BYTES) {
+          uploadPart();
+        }
+        int byteCount = Math.min(end - position, PART_BYTES - buffer.getSize());
+        buffer.writeRaw(source, position, byteCount);
+        position += byteCount;
       }
-      buffer.writeRaw(source, start, length);
     }
 
     @Override
     public void publish() throws IOException {
       if (uploadId == null) {
-        sendRequest(
-            key,
-            () ->
-                client.putObject(
-                    request -> request.bucket(bucket).key(prefix + key), createBody()));
+        PutObjectResponse response =
+            sendRequest(
+                key,
+                () ->
+                    client.putObject(
+                        request ->
+                            request.bucket(bucket).key(prefix + key).contentMD5(hashBuffer()),
+                        createBody()));
+        if (response.versionId() != null && !response.versionId().equals("null")) {
+          isVersioned = true;
+        }
         return;
       }
       uploadPart();
@@ -231,11 +331,22 @@ final class S3Store implements ObjectStore {
                                   .bucket(bucket)
                                   .key(prefix + key)
                                   .uploadId(uploadId)
-                                  .partNumber(partNumber),
+                                  .partNumber(partNumber)
+                                  .contentMD5(hashBuffer()),
                           createBody()))
               .eTag();
       parts.add(CompletedPart.builder().partNumber(partNumber).eTag(entityTag).build());
       buffer.truncate(0);
+    }
+
+    /** Object Lock requires a checksum, and every server supports this one. */
+    private String hashBuffer() {
+      try {
+        return Md5Utils.md5AsBase64(
+            new ByteArrayInputStream(buffer.getArray(), 0, buffer.getSize()));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
 
     private RequestBody createBody() {
