@@ -73,6 +73,9 @@ final class BackfillQueue {
     if (!log.getGroup().doFollowersAcceptBackfill()) {
       return "a follower has no slack, memory or disk space to spare";
     }
+    if (log.awaitsIdIndex()) {
+      return "the leader is still indexing recent event ids";
+    }
     if (guard.getUncommittedBytes() > MAX_BACKFILL_UNCOMMITTED_BYTES || !log.acceptsBackfill()) {
       return "the partition is still storing earlier records";
     }

@@ -36,8 +36,7 @@ final class CopyAppender {
     Erasures erasures = host.getCatalog().getErasures();
     batchEraser = RecordEraser.forCollectedBatch(host.getCatalog());
     maskedAliases = new MaskedAliases(erasures, host.getPartitionCount());
-    write.resetCursor(record);
-    write.maxPlausibleTime = OrderCaps.findMaxPlausibleTime(record, host.getClusterClock());
+    write.maxPlausibleTime = OrderCaps.findMaxPlausibleTime(write.getIds(), host.getClusterClock());
     entry = new OpenEntry(log, host, orderCaps, true, write.getByteCount(), List.of(write));
     deduplicator =
         new Deduplicator(

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * A new record allocates nothing.
  */
 final class Deduplicator {
+  /** The number of records whose cache misses overlap. */
+  private static final int PREFETCH_COUNT = 32;
+
   private final PendingWrite write;
   private final RecentIds ids;
   private final Catalog catalog;
@@ -54,7 +57,14 @@ final class Deduplicator {
     this.catalog = catalog;
     this.logAppendTime = logAppendTime;
     isLive = !write.request.backfill();
-    ids.startRecords(write.request.records());
+  }
+
+  /** Loads the index entries of the first records of live {@code writes}, in one short loop. */
+  static void prefetchIds(Iterable<PendingWrite> writes, RecentIds ids) {
+    for (PendingWrite write : writes) {
+      ids.prefetchIds(
+          write.getIds(), 0, Math.min(write.recordCount, PREFETCH_COUNT), /* isBackfill= */ false);
+    }
   }
 
   PendingWrite getWrite() {
@@ -63,8 +73,10 @@ final class Deduplicator {
 
   /** Selects the write's next record, which the next calls refer to. */
   void selectNextRecord() {
-    if (++recordIndex % RecentIds.PREFETCH_COUNT == 0) {
-      ids.hashNextRecords(!isLive);
+    // The appender has prefetched the first records of live writes.
+    if (++recordIndex % PREFETCH_COUNT == 0 && (recordIndex > 0 || !isLive)) {
+      int endIndex = Math.min(write.recordCount, recordIndex + PREFETCH_COUNT);
+      ids.prefetchIds(write.getIds(), recordIndex, endIndex, !isLive);
     }
     match = null;
     comparesFields = true;
@@ -79,7 +91,9 @@ final class Deduplicator {
 
   /** Must follow the write's last record. */
   void finishWrite() {
-    ids.finishRecords();
+    ids.selectSendTime(0);
+    // The last id's index entry is still in the CPU's cache.
+    ids.indexRecords(PREFETCH_COUNT);
   }
 
   /** Classifies a client's record. */
@@ -209,7 +223,7 @@ final class Deduplicator {
   }
 
   private void selectHashedIdentity() {
-    ids.selectHashedRecord(recordIndex % RecentIds.PREFETCH_COUNT);
+    ids.selectIdentity(write.getIds(), recordIndex);
   }
 
   private void findMatch(RecordCursor record) {

@@ -4,7 +4,6 @@ import io.freshpipe.core.erasure.MaskedAliases;
 import io.freshpipe.core.history.LookupSize;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.message.ErrorCode;
-import io.freshpipe.protocol.record.RecordCursor;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,7 +31,6 @@ final class DuplicateLookups {
   private final PartitionHost host;
   private final WriteGuard guard;
   private final WriteAppender appender;
-  private final RecordCursor cursor = new RecordCursor();
   // Each lookup keeps in memory the recent ids that it does not cover.
   private final Set<Lookup> lookups = new LinkedHashSet<>();
   private final LookupProgress lookupProgress = new LookupProgress(SLOW_LOOKUP_NANOS);
@@ -83,10 +81,9 @@ final class DuplicateLookups {
       recentIds.raiseHorizon(evictionLimit.logTimeMillis() - RecentIds.RESEND_WINDOW_MILLIS);
     }
     BitSet candidates = new BitSet();
-    write.resetCursor(cursor);
-    for (int i = 0; recentIds != null && cursor.next(); i++) {
+    for (int i = 0; recentIds != null && i < write.recordCount; i++) {
       if (write.request.backfill()
-          || recentIds.needsHistoryLookup(cursor.getTimeMillis())
+          || recentIds.needsHistoryLookup(write.getIds().getEventTime(i))
           || recentIds.mayLackResendWindow(write.request.getSendTime(i))) {
         candidates.set(i);
       }

@@ -8,27 +8,54 @@ import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Adds the ids of log entries to a table that the event loop does not use meanwhile. */
+/**
+ * Adds the ids of log entries to a table that the event loop does not use meanwhile, and may then
+ * index the whole table.
+ */
 final class IdLoadTask implements SlicedTask<RecentIds> {
-  private static final int RECORDS_PER_SLICE = 256;
+  private static final int RECORDS_PER_SLICE = 1024;
+  private static final int INDEXED_RECORDS_PER_SLICE = 8192;
 
   private final RecordCursor cursor = new RecordCursor();
   private final Iterator<RecordBatch> batches;
   private final RecentIds ids;
-
   private final PartitionKeys keys;
+  private final boolean buildsIndex;
+  private boolean isFinished;
 
-  IdLoadTask(List<RecordBatch> batches, RecentIds ids, PartitionKeys keys) {
+  IdLoadTask(List<RecordBatch> batches, RecentIds ids, PartitionKeys keys, boolean buildsIndex) {
     this.keys = keys;
     this.batches = batches.iterator();
     this.ids = ids;
+    this.buildsIndex = buildsIndex;
+  }
+
+  boolean buildsIndex() {
+    return buildsIndex;
   }
 
   @Override
   public synchronized @Nullable RecentIds runSlice() {
-    if (!batches.hasNext()) {
+    if (isFinished) {
       return ids;
     }
+    if (batches.hasNext()) {
+      addNextBatches();
+    } else if (buildsIndex) {
+      ids.indexRecords(INDEXED_RECORDS_PER_SLICE);
+    }
+    isFinished = !batches.hasNext() && !(buildsIndex && ids.getUnindexedCount() > 0);
+    return isFinished ? ids : null;
+  }
+
+  /** Does the rest on the calling thread. A worker's later slice leaves the table alone. */
+  synchronized void finishTask() {
+    while (!isFinished) {
+      var _ = runSlice();
+    }
+  }
+
+  private void addNextBatches() {
     for (int recordCount = 0; recordCount < RECORDS_PER_SLICE && batches.hasNext(); ) {
       RecordBatch batch = batches.next();
       batch.resetCursor(cursor);
@@ -36,35 +63,25 @@ final class IdLoadTask implements SlicedTask<RecentIds> {
         if (!keys.containsKeyOf(cursor)) {
           continue;
         }
+        ids.selectIdentity(cursor);
         if (batch.hasLag() && !batch.backfill()) {
           ids.selectOffset(batch.firstOffset() + i, /* hasExactTime= */ false);
-          ids.selectIdentity(cursor);
           ids.addLaggedRecord(
               cursor.getTimeMillis(),
               batch.recordLogAppendTime(),
               batch.logAppendTime(),
               batch.kind());
         } else {
-          ids.bufferRecord(
-              cursor,
+          ids.selectOffset(batch.firstOffset() + i, /* hasExactTime= */ true);
+          ids.addStoredRecord(
+              cursor.getTimeMillis(),
               !batch.backfill(),
               batch.logAppendTime(),
               batch.getBatchIdOrTag(i),
-              batch.firstOffset() + i);
+              batch.kind());
         }
       }
       recordCount += batch.recordCount();
-    }
-    ids.flushBuffer();
-    return batches.hasNext() ? null : ids;
-  }
-
-  /**
-   * Adds the remaining ids on the calling thread. A worker's later slice leaves the table alone.
-   */
-  synchronized void finishTask() {
-    while (batches.hasNext()) {
-      var _ = runSlice();
     }
   }
 }

@@ -3,16 +3,17 @@ package io.freshpipe.core.partition;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.rejected.RejectedFormat;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** For each stream, how late its live events reach the partitions that this node leads. */
 public final class IngestStatistics {
   /** Otherwise one event in a thousand that is a day late would put the mean above a minute. */
   private static final long MAX_COUNTED_DELAY_MILLIS = 300_000;
 
-  private final Map<Integer, Totals> totalsByStreamId = new TreeMap<>();
+  private @Nullable Totals[] totalsByStreamId = new Totals[0];
   private final HotKeyTracker hotKeys = new HotKeyTracker();
 
   /**
@@ -43,20 +44,24 @@ public final class IngestStatistics {
   }
 
   public List<Sample> getSamples() {
-    return totalsByStreamId.entrySet().stream()
-        .map(
-            entry ->
-                new Sample(
-                    entry.getKey(),
-                    entry.getValue().recordCount,
-                    entry.getValue().delaySumMillis,
-                    entry.getValue().lastLogAppendTime,
-                    entry.getValue().conflictCount))
-        .toList();
+    List<Sample> samples = new ArrayList<>();
+    for (int streamId = 0; streamId < totalsByStreamId.length; streamId++) {
+      Totals totals = totalsByStreamId[streamId];
+      if (totals != null) {
+        samples.add(
+            new Sample(
+                streamId,
+                totals.recordCount,
+                totals.delaySumMillis,
+                totals.lastLogAppendTime,
+                totals.conflictCount));
+      }
+    }
+    return samples;
   }
 
   void addConflict(int streamId) {
-    totalsByStreamId.computeIfAbsent(streamId, _ -> new Totals()).conflictCount++;
+    getTotals(streamId).conflictCount++;
   }
 
   void addRecord(int partition, RecordCursor record, Catalog catalog, long logAppendTime) {
@@ -64,10 +69,22 @@ public final class IngestStatistics {
       return;
     }
     hotKeys.addRecord(partition, record, catalog, logAppendTime);
-    Totals totals = totalsByStreamId.computeIfAbsent(record.getStreamId(), _ -> new Totals());
+    Totals totals = getTotals(record.getStreamId());
     totals.recordCount++;
     totals.delaySumMillis +=
         Math.clamp(logAppendTime - record.getTimeMillis(), 0, MAX_COUNTED_DELAY_MILLIS);
     totals.lastLogAppendTime = logAppendTime;
+  }
+
+  private Totals getTotals(int streamId) {
+    if (streamId >= totalsByStreamId.length) {
+      totalsByStreamId = Arrays.copyOf(totalsByStreamId, streamId + 1);
+    }
+    Totals totals = totalsByStreamId[streamId];
+    if (totals == null) {
+      totals = new Totals();
+      totalsByStreamId[streamId] = totals;
+    }
+    return totals;
   }
 }

@@ -1,7 +1,6 @@
 package io.freshpipe.core.partition;
 
 import io.freshpipe.protocol.message.ErrorCode;
-import io.freshpipe.protocol.record.RecordCursor;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.function.Consumer;
@@ -28,7 +27,6 @@ final class LiveAdmission {
   private final ResourceLimits limits;
   private final WriteGuard guard;
   private final Consumer<PendingWrite> nextStage;
-  private final RecordCursor cursor = new RecordCursor();
   private final WriteDeque waiting = new WriteDeque();
 
   // The records that each waiting producer would have had under exactly equal rates.
@@ -55,8 +53,7 @@ final class LiveAdmission {
   }
 
   void submitWrite(PendingWrite write) {
-    write.resetCursor(cursor);
-    write.maxPlausibleTime = OrderCaps.findMaxPlausibleTime(cursor, host.getClusterClock());
+    write.maxPlausibleTime = OrderCaps.findMaxPlausibleTime(write.getIds(), host.getClusterClock());
     if (write.request.isDecision()) {
       limits.getIdPacer().tryReserveIds(write.recordCount, host.getNowNanos());
       nextStage.accept(write);

@@ -26,13 +26,13 @@ final class OrderCaps {
   private long sealedCap;
 
   /** Returns the highest event time of an arriving live write that is not future-dated, or 0. */
-  static long findMaxPlausibleTime(RecordCursor records, ClusterClock clock) {
+  static long findMaxPlausibleTime(HashedIds records, ClusterClock clock) {
     // Cluster time is behind by a link's delay if this node's clock is wrong.
     long limit = clock.getMaxPlausibleTimeMillis() + MAX_ORDER_LEAD_MILLIS;
     long maxTime = 0;
-    while (records.next()) {
-      if (records.getTimeMillis() < limit) {
-        maxTime = Math.max(maxTime, records.getTimeMillis());
+    for (int i = 0; i < records.getRecordCount(); i++) {
+      if (records.getEventTime(i) < limit) {
+        maxTime = Math.max(maxTime, records.getEventTime(i));
       }
     }
     return maxTime;

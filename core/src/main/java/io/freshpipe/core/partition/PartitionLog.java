@@ -370,6 +370,10 @@ public final class PartitionLog implements RaftListener {
     }
     RecordBatch batch = BatchSnapshot.decodeBatch(entry);
     if (batch == null) {
+      if (group.isLeader()) {
+        // A new leader indexes its ids while its first entry commits.
+        var _ = recentIds.awaitsIndex();
+      }
       return;
     }
     if (batch.firstOffset() != lastOffset + 1) {
@@ -387,10 +391,8 @@ public final class PartitionLog implements RaftListener {
     trackLastBatch(batch);
     lastBatchIndex = entry.index();
     lastBatchLogAppendTime = batch.logAppendTime();
-    RecentIds idTable = wasSealed ? recentIds.getTable() : null;
-    if (idTable != null) {
+    if (wasSealed) {
       writes.getLookups().lowerEvictionLimits(batch.logAppendTime());
-      idTable.setEvictionLimit(writes.getLookups().computeEvictionLimit());
     }
     boolean isCopy = splits.getLastPoint().isCopying();
     if (!batch.backfill() && !batch.hasLag() && !isCopy) {
@@ -672,6 +674,11 @@ public final class PartitionLog implements RaftListener {
 
   @Nullable RecentIds getRecentIds() {
     return recentIds.getTable();
+  }
+
+  /** Returns whether a leader's writes should wait, since a worker is indexing the recent ids. */
+  boolean awaitsIdIndex() {
+    return recentIds.awaitsIndex();
   }
 
   RecentIds.EvictionLimit getEvictionLimit() {

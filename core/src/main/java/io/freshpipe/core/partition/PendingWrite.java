@@ -1,12 +1,14 @@
 package io.freshpipe.core.partition;
 
 import io.freshpipe.core.feature.RecordCostMeter;
+import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.Request.Write;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -23,6 +25,7 @@ final class PendingWrite {
   final BitSet deferred = new BitSet();
 
   int recordCount;
+  private @Nullable HashedIds ids;
   // The highest event time that is not future-dated, or 0 for a backfill.
   long maxPlausibleTime;
   // The metadata version and the log's last index when the write arrived.
@@ -57,6 +60,20 @@ final class PendingWrite {
 
   void resetCursor(RecordCursor cursor) {
     cursor.reset(request.records(), 0, getByteCount());
+  }
+
+  /** Hashes the valid records, and overwrites {@code cursor} and {@code buffer}. */
+  void hashIds(RecordCursor cursor, ByteWriter buffer) {
+    ids = new HashedIds(recordCount);
+    resetCursor(cursor);
+    for (int i = 0; cursor.next(); i++) {
+      ids.setRecord(i, cursor, buffer);
+    }
+  }
+
+  /** Must follow {@link #hashIds}. */
+  HashedIds getIds() {
+    return Objects.requireNonNull(ids);
   }
 
   /** Leaves out each record in {@code lateIndexes}, and every later record with the same key. */

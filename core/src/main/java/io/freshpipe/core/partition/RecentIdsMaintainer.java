@@ -17,17 +17,25 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Loads a replica's {@link RecentIds} from history, and keeps it in step with the log. No answer
- * waits for a follower's table, so a worker adds its ids in bulk.
+ * waits for a follower's table, so a worker adds its ids in bulk, and indexes them only after an
+ * election.
  */
 final class RecentIdsMaintainer {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecentIdsMaintainer.class);
-  private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
-  private static final long URGENT_SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  private static final int MIN_TASK_RECORDS = 1024;
+  /** A follower's ids wait this long for a task, and its eviction for the end of one. */
+  private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** If the workers are this slow, the event loop of a new leader builds the index. */
+  private static final long MAX_INDEX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /** The event loop indexes this many ids in about 0.1 ms. */
+  private static final int MAX_INLINE_INDEXED_RECORDS = 4096;
+
+  private static final int MIN_TASK_RECORDS = 2048;
 
   /** If the workers fall this far behind, the event loop adds the ids. */
-  private static final int MAX_PENDING_RECORDS = 16 * MIN_TASK_RECORDS;
+  private static final int MAX_PENDING_RECORDS = 8 * MIN_TASK_RECORDS;
 
   /** Pending batches keep their payloads in the heap. */
   private static final int MAX_PENDING_BYTES = 2 << 20;
@@ -40,11 +48,11 @@ final class RecentIdsMaintainer {
   private @Nullable RecentIds table;
   // The table that a worker is filling.
   private @Nullable RecentIds loadingTable;
-  private long sweepDeadlineNanos;
 
   // A follower's batches that are not yet in the table: those of the task, and then these.
   private @Nullable IdLoadTask insertTask;
-  private List<RecordBatch> pendingBatches = new ArrayList<>();
+  private long insertStartNanos;
+  private final List<RecordBatch> pendingBatches = new ArrayList<>();
   private int pendingRecordCount;
   private long pendingBytes;
   // The log append times of the records that the node's RecentIdPacer has not counted.
@@ -67,12 +75,9 @@ final class RecentIdsMaintainer {
   /** Returns the table with the ids of all entries, or null until it is loaded. */
   @Nullable RecentIds getTable() {
     if (table != null) {
-      if (insertTask != null) {
-        insertTask.finishTask();
-        insertTask = null;
-      }
+      finishInsertTask();
       if (!pendingBatches.isEmpty()) {
-        takePendingBatches(table).finishTask();
+        takePendingBatches(table, pendingBatches.size(), false).finishTask();
       }
     }
     return table;
@@ -106,13 +111,46 @@ final class RecentIdsMaintainer {
     if (pendingRecordCount >= MAX_PENDING_RECORDS || pendingBytes >= MAX_PENDING_BYTES) {
       var _ = getTable();
     } else if (insertTask == null && pendingRecordCount >= MIN_TASK_RECORDS) {
-      startInsertTask(table);
+      startCommittedInsert(table);
     }
   }
 
-  private void startInsertTask(RecentIds ids) {
-    IdLoadTask task = takePendingBatches(ids);
+  /** Returns whether a leader's writes should wait for a worker that indexes the ids. */
+  boolean awaitsIndex() {
+    if (insertTask != null && insertTask.buildsIndex()) {
+      return host.getNowNanos() - insertStartNanos < MAX_INDEX_WAIT_NANOS;
+    }
+    finishInsertTask();
+    if (table == null
+        || pendingRecordCount + table.getUnindexedCount() <= MAX_INLINE_INDEXED_RECORDS) {
+      return false;
+    }
+    startInsertTask(takePendingBatches(table, pendingBatches.size(), true));
+    return true;
+  }
+
+  private void finishInsertTask() {
+    if (insertTask != null) {
+      insertTask.finishTask();
+      insertTask = null;
+    }
+  }
+
+  /** Leaves the uncommitted batches, since discarding their ids would need the index. */
+  private void startCommittedInsert(RecentIds ids) {
+    int batchCount = pendingBatches.size();
+    while (batchCount > 0
+        && pendingBatches.get(batchCount - 1).getLastOffset() > log.getMark().getOffset()) {
+      batchCount--;
+    }
+    if (batchCount > 0) {
+      startInsertTask(takePendingBatches(ids, batchCount, false));
+    }
+  }
+
+  private void startInsertTask(IdLoadTask task) {
     insertTask = task;
+    insertStartNanos = host.getNowNanos();
     executor.submitTask(
         WorkClass.SEALING,
         TaskExecutor.URGENT_JOB_ID,
@@ -123,15 +161,26 @@ final class RecentIdsMaintainer {
         });
   }
 
-  private IdLoadTask takePendingBatches(RecentIds ids) {
-    IdLoadTask task = createLoadTask(pendingBatches, ids);
-    pendingBatches = new ArrayList<>();
-    pendingRecordCount = 0;
-    pendingBytes = 0;
+  private IdLoadTask takePendingBatches(RecentIds ids, int batchCount, boolean buildsIndex) {
+    List<RecordBatch> taken = pendingBatches.subList(0, batchCount);
+    IdLoadTask task = createLoadTask(List.copyOf(taken), ids, buildsIndex);
+    taken.forEach(this::subtractPendingBatch);
+    taken.clear();
     return task;
   }
 
+  private void subtractPendingBatch(RecordBatch batch) {
+    pendingRecordCount -= batch.recordCount();
+    pendingBytes -= batch.payload().length;
+  }
+
+  /** Removes the ids of the log's last batch. */
   void discardBatch(RecordBatch batch) {
+    if (!pendingBatches.isEmpty()
+        && pendingBatches.getLast().firstOffset() == batch.firstOffset()) {
+      subtractPendingBatch(pendingBatches.removeLast());
+      return;
+    }
     batch.resetCursor(cursor);
     RecentIds ids = getTable();
     while (ids != null && cursor.next()) {
@@ -145,21 +194,20 @@ final class RecentIdsMaintainer {
     }
   }
 
-  /** Sets the loaded table's eviction limit, and sweeps a shard if one is due. */
+  /** Evicts from the loaded table, and frees a follower's indexes. */
   void evictIds(RecentIds.EvictionLimit limit, long nowNanos) {
-    if (insertTask != null && nowNanos < sweepDeadlineNanos + SWEEP_INTERVAL_NANOS) {
+    boolean isOverdue = nowNanos - insertStartNanos >= MAX_DELAY_NANOS;
+    if (insertTask != null && !isOverdue) {
       return;
     }
-    RecentIds ids = Objects.requireNonNull(insertTask == null ? table : getTable());
-    ids.setEvictionLimit(limit);
-    if (nowNanos >= sweepDeadlineNanos) {
-      sweepDeadlineNanos =
-          nowNanos
-              + (limits.isIdSweepUrgent() ? URGENT_SWEEP_INTERVAL_NANOS : SWEEP_INTERVAL_NANOS);
-      ids.sweepNextShard();
-      if (!pendingBatches.isEmpty()) {
-        startInsertTask(ids);
-      }
+    finishInsertTask();
+    RecentIds ids = Objects.requireNonNull(table);
+    if (!log.getGroup().isLeader()) {
+      ids.dropIndexes();
+    }
+    ids.evictIds(limit);
+    if (isOverdue) {
+      startCommittedInsert(ids);
     }
   }
 
@@ -244,7 +292,8 @@ final class RecentIdsMaintainer {
     long byteCount = group.getBytesBetween(afterIndex, commitIndex);
     List<RecordBatch> batches = log.collectBatches(afterOffset, commitIndex);
     if (batches.isEmpty() || byteCount > previousBytes / 2) {
-      createLoadTask(log.collectBatches(afterOffset, group.getLastIndex()), ids).finishTask();
+      createLoadTask(log.collectBatches(afterOffset, group.getLastIndex()), ids, false)
+          .finishTask();
       table = ids;
       loadingTable = null;
       countLoadedIds(ids);
@@ -254,7 +303,7 @@ final class RecentIdsMaintainer {
     executor.submitTask(
         WorkClass.RECOVERY,
         selectJobId(),
-        createLoadTask(batches, ids),
+        createLoadTask(batches, ids, false),
         _ -> {
           if (Objects.equals(loadingTable, ids)) {
             loadUnsealedIds(ids, commitIndex, lastOffset, byteCount);
@@ -299,12 +348,13 @@ final class RecentIdsMaintainer {
   }
 
   /** A child's copy of its parent's log has the parent's keys too. */
-  private IdLoadTask createLoadTask(List<RecordBatch> batches, RecentIds ids) {
+  private IdLoadTask createLoadTask(List<RecordBatch> batches, RecentIds ids, boolean buildsIndex) {
     return new IdLoadTask(
         batches,
         ids,
         log.getSplitChild().isCopying()
             ? host.getSplit().getStoredKeys(log.getGroup().getGroupId())
-            : PartitionKeys.ALL);
+            : PartitionKeys.ALL,
+        buildsIndex);
   }
 }

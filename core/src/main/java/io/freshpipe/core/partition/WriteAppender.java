@@ -54,8 +54,8 @@ final class WriteAppender {
     orderCaps.startEntry(log, Math.max(log.getLastLogAppendTime(), timeMillis));
     if (orderCaps.awaitsSealedCap(timeMillis)) {
       for (PendingWrite write : writes.getWrites()) {
-        for (write.resetCursor(cursor); cursor.next(); ) {
-          if (cursor.getTimeMillis() >= timeMillis + RecordTimes.MAX_ORDER_LEAD_MILLIS) {
+        for (int i = 0; i < write.recordCount; i++) {
+          if (write.getIds().getEventTime(i) >= timeMillis + RecordTimes.MAX_ORDER_LEAD_MILLIS) {
             return true;
           }
         }
@@ -70,9 +70,14 @@ final class WriteAppender {
   void appendLiveWrites(WriteDeque writes, Predicate<PendingWrite> isLookupComplete) {
     OpenEntry entry =
         new OpenEntry(log, host, orderCaps, false, writes.getByteCount(), writes.getWrites());
+    RecentIds ids = log.getRecentIds();
+    if (ids != null) {
+      Deduplicator.prefetchIds(writes.getWrites(), ids);
+    }
+    WriteGuard.Refusal refusal = guard.findRefusal();
     while (!writes.isEmpty()) {
       PendingWrite write = writes.removeFirst();
-      if (guard.checkWritable(write) && isLookupComplete.test(write)) {
+      if (guard.checkWritable(write, refusal) && isLookupComplete.test(write)) {
         addRecords(write, entry);
       }
     }

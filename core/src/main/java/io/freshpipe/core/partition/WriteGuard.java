@@ -15,22 +15,39 @@ final class WriteGuard {
     this.host = host;
   }
 
-  /** Returns whether the write may go on; otherwise fails it. */
-  boolean checkWritable(PendingWrite write) {
-    String exceededLimit = findExceededMemoryLimit();
+  /** Why the replica takes no write. A null {@code code} stands for its load. */
+  record Refusal(@Nullable ErrorCode code, String reason) {}
+
+  /** Returns why the replica takes no write now, or null. */
+  @Nullable Refusal findRefusal() {
     if (!log.getGroup().canPropose()) {
-      failWrite(write, ErrorCode.REDIRECTED, "this replica does not lead");
-    } else if (isSwitching()) {
-      failWrite(write, ErrorCode.THROTTLED, "the partition is being split");
-    } else if (write.validatedPartitionCount < log.getSplits().getMinPartitionCount()) {
-      failWrite(write, ErrorCode.STALE_CATALOG, "the partition was split while the write waited");
-    } else if (log.getRecentIds() == null || !host.getClusterClock().allowsWrites()) {
-      failWrite(
-          write,
+      return new Refusal(ErrorCode.REDIRECTED, "this replica does not lead");
+    }
+    if (isSwitching()) {
+      return new Refusal(ErrorCode.THROTTLED, "the partition is being split");
+    }
+    if (!log.hasLoadedRecentIds() || !host.getClusterClock().allowsWrites()) {
+      return new Refusal(
           ErrorCode.UNAVAILABLE,
           "the leader is still loading recent event ids or the cluster time");
-    } else if (exceededLimit != null) {
-      refuseForLoad(write, exceededLimit);
+    }
+    String exceededLimit = findExceededMemoryLimit();
+    return exceededLimit == null ? null : new Refusal(null, exceededLimit);
+  }
+
+  /** Returns whether the write may go on; otherwise fails it. */
+  boolean checkWritable(PendingWrite write) {
+    return checkWritable(write, findRefusal());
+  }
+
+  /** Like {@link #checkWritable(PendingWrite)}, for writes that share one {@link #findRefusal}. */
+  boolean checkWritable(PendingWrite write, @Nullable Refusal refusal) {
+    if (refusal != null && refusal.code() != null) {
+      failWrite(write, refusal.code(), refusal.reason());
+    } else if (refusal != null) {
+      refuseForLoad(write, refusal.reason());
+    } else if (write.validatedPartitionCount < log.getSplits().getMinPartitionCount()) {
+      failWrite(write, ErrorCode.STALE_CATALOG, "the partition was split while the write waited");
     } else {
       // A rekey copies only what was appended before the leader held the stream's writes.
       return write.validatedVersion == 0

@@ -1,8 +1,10 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request.Write;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.record.RecordCursor;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +41,11 @@ final class WriteQueue {
   private final CommitQueue commits;
   // Every waiting write is in one of these, or has a lookup.
   private final List<WriteDeque> allWrites;
+  private final RecordCursor cursor = new RecordCursor();
+  private final ByteWriter hashBuffer = new ByteWriter();
   private final Runnable appendTask = this::appendStagedWrites;
   // Whether the staged writes have missed their flush, so that a tick must schedule another.
-  private boolean awaitsOrderCap;
+  private boolean isAppendDelayed;
 
   WriteQueue(PartitionLog log, PartitionHost host) {
     this.log = log;
@@ -79,7 +83,9 @@ final class WriteQueue {
       guard.failWrite(write, ErrorCode.UNAVAILABLE, blockedReason);
       return;
     }
-    if (!guard.checkWritable(write)) {
+    // The staged writes have passed within this round, and the append checks all of them again.
+    boolean joinsStagedWrites = !stagedWrites.isEmpty() && !request.backfill();
+    if (!guard.checkWritable(write, joinsStagedWrites ? null : guard.findRefusal())) {
       return;
     }
     String exceededLimit = findExceededQueueLimit(write);
@@ -103,7 +109,7 @@ final class WriteQueue {
         && liveAdmission.getWaitingWrites().isEmpty()
         && backfill.getWaitingWrites().isEmpty()
         && lookups.getLookupCount() == 0
-        && !awaitsOrderCap);
+        && !isAppendDelayed);
   }
 
   void onTick() {
@@ -111,8 +117,8 @@ final class WriteQueue {
     liveAdmission.admitWrites();
     backfill.admitWrites();
     lookups.onTick();
-    if (awaitsOrderCap) {
-      awaitsOrderCap = false;
+    if (isAppendDelayed) {
+      isAppendDelayed = false;
       host.scheduleAppend(appendTask);
     }
   }
@@ -137,6 +143,8 @@ final class WriteQueue {
   }
 
   private void enqueueWrite(PendingWrite write) {
+    // The validation has just loaded the records into the CPU's cache.
+    write.hashIds(cursor, hashBuffer);
     if (write.request.backfill()) {
       backfill.getWaitingWrites().addLast(write);
     } else {
@@ -160,8 +168,9 @@ final class WriteQueue {
   }
 
   private void appendStagedWrites() {
-    awaitsOrderCap = !stagedWrites.isEmpty() && appender.awaitsOrderCap(stagedWrites);
-    if (awaitsOrderCap) {
+    isAppendDelayed =
+        !stagedWrites.isEmpty() && (log.awaitsIdIndex() || appender.awaitsOrderCap(stagedWrites));
+    if (isAppendDelayed) {
       log.requestTicks();
     } else if (!stagedWrites.isEmpty()) {
       appender.appendLiveWrites(

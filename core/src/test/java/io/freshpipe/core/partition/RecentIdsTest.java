@@ -110,7 +110,7 @@ class RecentIdsTest {
           isLive
               ? logAppendTime + random.nextLong(-600_000, 300_000)
               : NOW - random.nextLong(1_000_000);
-      ids.setEvictionLimit(new RecentIds.EvictionLimit(logAppendTime - 30_000, logAppendTime));
+      ids.evictIds(new RecentIds.EvictionLimit(logAppendTime - 30_000, logAppendTime));
       selectIdentity("c-" + i % 100, "p-" + i);
       ids.addRecord(eventTimes[i], isLive, logAppendTime);
     }
@@ -149,7 +149,7 @@ class RecentIdsTest {
   void steadyStreamKeepsEveryIdOfTheWindowWithinItsMemoryEstimate() {
     int windowCount = (int) RecentIds.RESEND_WINDOW_MILLIS;
     for (int i = 0; i < 4 * windowCount; i++) {
-      ids.setEvictionLimit(new RecentIds.EvictionLimit(NOW + i, NOW + i));
+      ids.evictIds(new RecentIds.EvictionLimit(NOW + i, NOW + i));
       selectIdentity("c-1", "p-" + i);
       ids.addRecord(NOW + i, true, NOW + i);
       selectIdentity("c-1", "p-" + Math.max(0, i - windowCount));
@@ -165,7 +165,7 @@ class RecentIdsTest {
   void sealedCopiesOfRecentEventsTakeNoMoreMemoryThanLiveRecords() {
     int windowCount = (int) RecentIds.RESEND_WINDOW_MILLIS;
     for (int i = 0; i < 2 * windowCount; i++) {
-      ids.setEvictionLimit(new RecentIds.EvictionLimit(NOW + i - 1000, NOW + i));
+      ids.evictIds(new RecentIds.EvictionLimit(NOW + i - 1000, NOW + i));
       selectIdentity("c-1", "p-" + i);
       ids.addLaggedRecord(NOW + i - 2000, NOW + i - 2000, NOW + i, RecordKind.EVENT);
       assertThat(ids.needsHistoryLookup(NOW + i - 100_000)).isFalse();
@@ -196,10 +196,7 @@ class RecentIdsTest {
     selectIdentity("c-1", "p-1");
     ids.addLaggedRecord(NOW - 100_000, NOW - 100_000, NOW, RecordKind.EVENT);
 
-    ids.setEvictionLimit(new RecentIds.EvictionLimit(NOW, NOW + 60_000));
-    for (int i = 0; i < 32; i++) {
-      ids.sweepNextShard();
-    }
+    ids.evictIds(new RecentIds.EvictionLimit(NOW, NOW + 60_000));
 
     assertThat(containsCopy(NOW - 100_000, true, NOW + 60_000)).isTrue();
   }
@@ -213,10 +210,7 @@ class RecentIdsTest {
     }
     assertThat(ids.needsHistoryLookup(futureTime)).isFalse();
 
-    ids.setEvictionLimit(new RecentIds.EvictionLimit(NOW + 100_000, NOW + 130_000));
-    for (int i = 0; i < 32; i++) {
-      ids.sweepNextShard();
-    }
+    ids.evictIds(new RecentIds.EvictionLimit(NOW + 100_000, NOW + 130_000));
 
     assertThat(containsCopy(futureTime, true, NOW + 130_000)).isFalse();
     assertThat(ids.needsHistoryLookup(futureTime)).isTrue();
@@ -243,25 +237,35 @@ class RecentIdsTest {
   }
 
   @Test
-  void idleLimitDoesNotEvictLaterRecords() {
-    ids.setEvictionLimit(new RecentIds.EvictionLimit(NOW + 500_000, NOW + 625_000));
+  void evictionNeverGrowsTheTable() {
     for (int i = 0; i < 5000; i++) {
       selectIdentity("c-1", "p-" + i);
-      ids.addRecord(NOW, false, NOW);
+      ids.addRecord(NOW, false, NOW + i);
+      ids.indexRecords(1);
+      long memoryBytes = ids.getMemoryBytes();
+      ids.evictIds(new RecentIds.EvictionLimit(NOW + i * i / 5000, NOW + i));
+      assertThat(ids.getMemoryBytes()).isLessThanOrEqualTo(memoryBytes);
     }
 
-    selectIdentity("c-1", "p-0");
-    assertThat(containsCopy(NOW, false, NOW)).isTrue();
+    ids.evictIds(new RecentIds.EvictionLimit(NOW + 6000, NOW + 6000));
+    assertThat(ids.getMemoryBytes()).isZero();
   }
 
   @Test
-  void sweepNeverGrowsTheTable() {
-    for (int i = 0; i < 5000; i++) {
+  void droppedIndexIsRebuiltFromTheSlots() {
+    int recordCount = 20_000;
+    for (int i = 0; i < recordCount; i++) {
       selectIdentity("c-1", "p-" + i);
-      ids.addRecord(NOW, true, NOW);
-      long memoryBytes = ids.getMemoryBytes();
-      ids.sweepNextShard();
-      assertThat(ids.getMemoryBytes()).isLessThanOrEqualTo(memoryBytes);
+      ids.addRecord(NOW + 10L * i, true, NOW + 10L * i);
+      ids.indexRecords(i % 3000 < 1500 ? 2 : 0);
+    }
+    ids.dropIndexes();
+    ids.evictIds(new RecentIds.EvictionLimit(NOW + 100_000, NOW + 225_000));
+    assertThat(ids.getMemoryBytes()).isLessThan(recordCount * 15L);
+
+    for (int i = 0; i < recordCount; i++) {
+      selectIdentity("c-1", "p-" + i);
+      assertThat(containsCopy(NOW + 10L * i, true, NOW + 225_000)).isEqualTo(i >= recordCount / 2);
     }
   }
 

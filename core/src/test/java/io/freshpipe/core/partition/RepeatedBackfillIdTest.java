@@ -25,14 +25,7 @@ class RepeatedBackfillIdTest {
   /** Rows with one hash would have one shard and one probe sequence, which takes quadratic time. */
   @Test
   void rowsAreSpreadOverAllShards() {
-    long totalBytes = ids.getMemoryBytes();
-    ids.setEvictionLimit(new RecentIds.EvictionLimit(NOW + 1000, NOW + 1000));
-
-    for (int shard = 0; shard < 32; shard++) {
-      long previousBytes = ids.getMemoryBytes();
-      ids.sweepNextShard();
-      assertThat(previousBytes - ids.getMemoryBytes()).isBetween(totalBytes / 64, totalBytes / 16);
-    }
+    assertSpreadOverShards(ids, /* isLive= */ false);
   }
 
   /** Retries with one hash would take quadratic time too. */
@@ -50,10 +43,7 @@ class RepeatedBackfillIdTest {
     aliases.discardRecord(NOW + 999, /* isAlias= */ true);
     assertThat(aliases.findCopy(NOW, false, NOW)).isNull();
 
-    long totalBytes = aliases.getMemoryBytes();
-    aliases.setEvictionLimit(new RecentIds.EvictionLimit(NOW + 200_000, NOW + 200_000));
-    aliases.sweepNextShard();
-    assertThat(totalBytes - aliases.getMemoryBytes()).isBetween(totalBytes / 64, totalBytes / 16);
+    assertSpreadOverShards(aliases, /* isLive= */ true);
   }
 
   @Test
@@ -64,6 +54,24 @@ class RepeatedBackfillIdTest {
 
     for (int i = 0; i < ROW_COUNT; i++) {
       assertThat(ids.findCopy(NOW - 2L * i - 1, false, NOW) != null).isEqualTo(i % 2 == 1);
+    }
+  }
+
+  /** Evicts all but one record. Each later eviction then frees one shard of the index. */
+  private static void assertSpreadOverShards(RecentIds table, boolean isLive) {
+    table.addRecord(NOW, isLive, NOW + 300_000);
+    table.dropIndexes();
+    long slotBytes = table.getMemoryBytes();
+    table.indexRecords(Integer.MAX_VALUE);
+    long indexBytes = table.getMemoryBytes() - slotBytes;
+    RecentIds.EvictionLimit limit = new RecentIds.EvictionLimit(NOW + 200_000, NOW + 200_000);
+    table.evictIds(limit);
+
+    for (int shard = 1; shard < 32; shard++) {
+      long previousBytes = table.getMemoryBytes();
+      table.evictIds(limit);
+      assertThat(previousBytes - table.getMemoryBytes())
+          .isBetween(indexBytes / 64, indexBytes / 16);
     }
   }
 }

@@ -11,15 +11,15 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A worker adds a follower's recent ids. */
+/** A worker adds a follower's recent ids, and indexes them after an election. */
 class FollowerIdsTest {
   @AutoClose private final DirectedCluster test = new DirectedCluster(3, 1);
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void newLeaderFindsEveryDuplicate(boolean areWorkersStalled) {
+  @CsvSource({"false, 3000", "true, 3000", "false, 12000", "true, 12000"})
+  void newLeaderFindsEveryDuplicateWithinASecond(boolean areWorkersStalled, int eventCount) {
     test.applyPipeline(
         1, "streams: {payments: {retention: 35d, fields: {card: string}, keys: {card: card}}}");
     test.timeline.runFor(5 * SECOND);
@@ -29,18 +29,20 @@ class FollowerIdsTest {
     }
     long eventTime = test.timeline.getWallMillis();
     List<Map<String, Object>> events =
-        IntStream.range(0, 3000)
+        IntStream.range(0, eventCount)
             .mapToObj(
                 i -> Map.<String, Object>of("event_id", i, "event_time", eventTime, "card", "c"))
             .toList();
     test.writeEvents(client, "payments", events);
 
     test.cluster.getMachines().getFirst().killProcess();
+    long killMillis = test.timeline.getWallMillis();
 
     assertThat(
             test.writeEvents(client, "payments", events).stream()
                 .map(WriteResult::status)
                 .distinct())
         .containsExactly(WriteStatus.DUPLICATE);
+    assertThat(test.timeline.getWallMillis() - killMillis).isLessThan(1000);
   }
 }
