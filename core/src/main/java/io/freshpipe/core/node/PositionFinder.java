@@ -2,7 +2,6 @@ package io.freshpipe.core.node;
 
 import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.Watermark;
-import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.partition.PartitionLog;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.ErrorCode;
@@ -26,7 +25,7 @@ import java.util.function.Consumer;
  * known only once the event is committed. See journal/deciding-on-an-event.md.
  */
 final class PositionFinder {
-  private final PartitionHost host;
+  private final ShardContext context;
   private final PartitionLog log;
   private final ReadQueue reads;
   private final Runnable onPositionFound;
@@ -57,9 +56,10 @@ final class PositionFinder {
   /** The reads of one id, and the event times of the aliases that follow its stored copy. */
   private record Search(List<WaitingRead> reads, List<Long> aliasTimes) {}
 
-  PositionFinder(PartitionHost host, PartitionLog log, ReadQueue reads, Runnable onPositionFound) {
+  PositionFinder(
+      ShardContext context, PartitionLog log, ReadQueue reads, Runnable onPositionFound) {
     this.onPositionFound = onPositionFound;
-    this.host = host;
+    this.context = context;
     this.log = log;
     this.reads = reads;
   }
@@ -69,7 +69,7 @@ final class PositionFinder {
     RecordCursor record = event.openRecord();
     WaitingRead read =
         new WaitingRead(
-            request, reply, RecordId.of(record), record.getTimeMillis(), host.getNowNanos());
+            request, reply, RecordId.of(record), record.getTimeMillis(), context.getNowNanos());
     if (++waitingCount > ReadQueue.MAX_WAITING_READS) {
       fail(
           read,
@@ -77,18 +77,26 @@ final class PositionFinder {
           ReadQueue.MAX_WAITING_READS + " reads already wait for their events");
     } else if (event.position() == ReadEvent.Position.BEFORE_NEXT_WRITE) {
       readsByRecord.computeIfAbsent(read.recordId(), _ -> new ArrayList<>(2)).add(read);
-    } else {
+    } else if (!failIfShed(read, read.arrivalNanos())) {
       searches.add(read);
     }
   }
 
-  /** Returns the reply for {@code write}, which also ends the wait of its records' reads. */
+  /**
+   * Returns the reply for {@code write}, which also ends the wait of its records' reads. The write
+   * goes on even if those are shed.
+   */
   Consumer<Response> observeWrite(Request.Write write, Consumer<Response> reply) {
     if (!write.isDecision() || readsByRecord.isEmpty()) {
       return reply;
     }
     List<List<WaitingRead>> claimedReads = claimReads(write);
-    long arrivalNanos = host.getNowNanos();
+    long arrivalNanos = context.getNowNanos();
+    for (List<WaitingRead> recordReads : claimedReads) {
+      if (!recordReads.isEmpty()) {
+        recordReads.removeIf(read -> failIfShed(read, arrivalNanos));
+      }
+    }
     return response -> {
       resolveReads(claimedReads, response, arrivalNanos);
       reply.accept(response);
@@ -245,6 +253,14 @@ final class PositionFinder {
     onPositionFound.run();
   }
 
+  private boolean failIfShed(WaitingRead read, long nowNanos) {
+    boolean isShed = !context.getReadAdmission().tryAdmitPosition(read.request(), nowNanos);
+    if (isShed) {
+      fail(read, ErrorCode.THROTTLED, ReadAdmission.SHED_MESSAGE);
+    }
+    return isShed;
+  }
+
   private boolean failIfOverdue(WaitingRead read, long nowNanos, String message) {
     boolean isOverdue = nowNanos >= ReadQueue.computeDeadline(read.request(), read.arrivalNanos());
     if (isOverdue) {
@@ -264,11 +280,6 @@ final class PositionFinder {
     waitingCount--;
     read.reply()
         .accept(
-            new Response.Failure(
-                read.request().requestId(),
-                code,
-                log.getGroup().getLeaderId(),
-                host.getMetadataVersion(),
-                message));
+            context.createReadFailure(read.request(), code, log.getGroup().getLeaderId(), message));
   }
 }

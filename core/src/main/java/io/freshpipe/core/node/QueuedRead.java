@@ -18,6 +18,9 @@ final class QueuedRead {
   /** The end of the wait for the index. */
   final long deadlineNanos;
 
+  /** When the caller stops waiting. */
+  final long expiryNanos;
+
   final ClockCheck clockCheck;
 
   /** Where the read is answered, or null for the index's watermark. */
@@ -40,6 +43,7 @@ final class QueuedRead {
     this.reply = reply;
     this.minProofNanos = minProofNanos;
     this.deadlineNanos = deadlineNanos;
+    expiryNanos = ReadAdmission.computeExpiryNanos(request, clockCheck.arrivalNanos());
     this.clockCheck = clockCheck;
     this.position = position;
   }

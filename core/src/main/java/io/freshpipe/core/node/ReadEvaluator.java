@@ -95,10 +95,6 @@ final class ReadEvaluator {
             proofNanos);
   }
 
-  int getLoadPercent() {
-    return (int) Math.round(100 * context.getReplication().getLoopLoad().getLoad());
-  }
-
   private ReadOutcome evaluateWithinBudget(
       QueuedRead read,
       Rows rows,
@@ -237,6 +233,6 @@ final class ReadEvaluator {
         read.clockCheck.createClockBaselines(coveredNanos),
         context.getLocalHistory().getId(),
         read.request.arguments().group().isEmpty() ? rows.arguments().group() : List.of(),
-        getLoadPercent());
+        context.getLoadPercent());
   }
 }

@@ -28,6 +28,9 @@ final class ReadQueue implements ReadHandler {
   /** A {@code latest} read outwaits a stalled stage, even if that has every required record. */
   private static final long MAX_POLLED_PROOF_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private static final ReadOutcome EXPIRED =
+      new ReadOutcome.Refusal(ErrorCode.THROTTLED, ReadAdmission.EXPIRED_MESSAGE);
+
   private final ShardContext context;
   private final ReadSource stages;
   private final ReadChecker checker;
@@ -207,7 +210,10 @@ final class ReadQueue implements ReadHandler {
     ReadOutcome outcome = checker.checkRead(read, nowNanos);
     if (outcome instanceof ReadOutcome.Rows rows) {
       Runnable onLoaded = read.position == null ? new RowListener(this, read) : positionListener;
-      outcome = evaluator.evaluateRead(read, rows, onLoaded, nowNanos);
+      outcome =
+          nowNanos < read.expiryNanos
+              ? evaluator.evaluateRead(read, rows, onLoaded, nowNanos)
+              : EXPIRED;
     }
     if (outcome instanceof ReadOutcome.Answer(Response.Context answer)) {
       read.reply.accept(answer);
@@ -218,13 +224,6 @@ final class ReadQueue implements ReadHandler {
   }
 
   private void fail(QueuedRead read, ErrorCode code, String message) {
-    read.reply.accept(
-        new Response.Failure(
-            read.request.requestId(),
-            code,
-            stages.getLeaderId(),
-            context.getMetadataVersion(),
-            message,
-            evaluator.getLoadPercent()));
+    read.reply.accept(context.createReadFailure(read.request, code, stages.getLeaderId(), message));
   }
 }

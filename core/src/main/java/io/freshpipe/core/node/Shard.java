@@ -31,6 +31,7 @@ import io.freshpipe.core.view.ViewManager;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
@@ -171,6 +172,25 @@ public final class Shard {
       control.applyState();
       ownAction.run();
     };
+  }
+
+  /** Like {@link #onClientRequest}, after {@code queuedNanos} in the event loop's queue. */
+  public void onQueuedRequest(Request request, Consumer<Response> reply, long queuedNanos) {
+    if (request instanceof Request.Write) {
+      context.getReadAdmission().recordQueueDelay(queuedNanos, context.getNowNanos());
+    }
+    long queuedMillis = TimeUnit.NANOSECONDS.toMillis(queuedNanos);
+    if (!(request instanceof Request.Read read)
+        || read.timeoutMillis() == Request.Read.NO_TIMEOUT
+        || queuedMillis == 0) {
+      onClientRequest(request, reply);
+    } else if (queuedMillis < read.timeoutMillis()) {
+      onClientRequest(read.withTimeout((int) (read.timeoutMillis() - queuedMillis)), reply);
+    } else {
+      reply.accept(
+          context.createReadFailure(
+              read, ErrorCode.THROTTLED, NodeAddress.NO_NODE, ReadAdmission.EXPIRED_MESSAGE));
+    }
   }
 
   /** Serves a request for which {@link Node#selectShard} has returned this shard. */

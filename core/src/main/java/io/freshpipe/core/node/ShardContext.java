@@ -79,6 +79,7 @@ final class ShardContext implements PartitionHost, ServingHost {
   private final RowStoreManager rowStores;
   private final ByteWriter scratchBuffer = new ByteWriter();
   private final LargeAnswerBudget largeAnswerBudget;
+  private final ReadAdmission readAdmission = new ReadAdmission();
   private final ProjectionWorkers projectionWorkers;
   private final AnswerComposers composers = new AnswerComposers();
   private volatile @Nullable ClusterMetadata metadata;
@@ -372,6 +373,20 @@ final class ShardContext implements PartitionHost, ServingHost {
   @Override
   public ProjectionWorkers getProjectionWorkers() {
     return projectionWorkers;
+  }
+
+  ReadAdmission getReadAdmission() {
+    return readAdmission;
+  }
+
+  /** Returns the failure of a read, which has the loop's load. */
+  Response createReadFailure(Request.Read read, ErrorCode code, int leaderId, String message) {
+    return new Response.Failure(
+        read.requestId(), code, leaderId, getMetadataVersion(), message, getLoadPercent());
+  }
+
+  int getLoadPercent() {
+    return (int) Math.round(100 * replication.getLoopLoad().getLoad());
   }
 
   LargeAnswerBudget getLargeAnswerBudget() {

@@ -349,6 +349,22 @@ public sealed interface Request {
           timeoutMillis);
     }
 
+    public Read withTimeout(int newTimeoutMillis) {
+      return new Read(
+          requestId,
+          partition,
+          view,
+          version,
+          key,
+          minOffset,
+          latest,
+          waitMillis,
+          arguments,
+          event,
+          rank,
+          newTimeoutMillis);
+    }
+
     public Read withArguments(ReadArguments newArguments) {
       return new Read(
           requestId,

@@ -53,6 +53,8 @@ public final class NodeLoop implements Executor {
 
   private boolean isSliceRequested;
   private long cycleDeadlineNanos;
+  // When the running callback or read was queued.
+  private long runningQueuedNanos = Long.MAX_VALUE;
 
   private record QueuedCallback(Runnable callback, long queuedNanos) {}
 
@@ -105,12 +107,16 @@ public final class NodeLoop implements Executor {
       Request.Read read,
       Consumer<Response> reply,
       BiConsumer<Request, Consumer<Response>> handler) {
-    Runnable answer = () -> handler.accept(read, reply);
     long nowNanos = clock.getMonotonicNanos();
+    Runnable answer = () -> handler.accept(read, reply);
     if (readBudgetNanos > 0 && readBacklog.isEmpty()) {
       runRead(answer, nowNanos);
     } else {
-      readBacklog.addRead(read.rank(), answer, () -> reply.accept(createRefusal(read)), nowNanos);
+      readBacklog.addRead(
+          read.rank(),
+          () -> runQueued(answer, nowNanos),
+          () -> reply.accept(createRefusal(read)),
+          nowNanos);
     }
     requestSlice();
   }
@@ -134,6 +140,19 @@ public final class NodeLoop implements Executor {
     } catch (Throwable failure) {
       onFailure.accept(failure);
     }
+  }
+
+  /** Returns how long the running callback or read has waited, or 0 if it ran at once. */
+  long getQueueDelayNanos() {
+    return runningQueuedNanos == Long.MAX_VALUE
+        ? 0
+        : clock.getMonotonicNanos() - runningQueuedNanos;
+  }
+
+  private void runQueued(Runnable action, long queuedNanos) {
+    runningQueuedNanos = queuedNanos;
+    runGuarded(action);
+    runningQueuedNanos = Long.MAX_VALUE;
   }
 
   private static Response createRefusal(Request.Read read) {
@@ -206,7 +225,7 @@ public final class NodeLoop implements Executor {
         nowNanos = clock.getMonotonicNanos()) {
       QueuedCallback next = queuedCallbacks.peek();
       if (next != null && next.queuedNanos() <= cycleDeadlineNanos) {
-        runGuarded(queuedCallbacks.remove().callback());
+        runQueued(queuedCallbacks.remove().callback(), next.queuedNanos());
         cycleDeadlineNanos = Math.min(cycleDeadlineNanos, nowNanos);
       } else {
         cycleDeadlineNanos = cycle.getAsLong();

@@ -1,0 +1,68 @@
+package io.freshpipe.core.node;
+
+import io.freshpipe.protocol.message.Request.Read;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Sheds the reads that an overloaded shard could not answer in time, before any work on them. See
+ * journal/decision-overload.md.
+ *
+ * <p>A decision with {@code write} waits in the event loop's queue several times. So the longer the
+ * writes wait there, the fewer {@linkplain Read#rank ranks} get their positions, and every shard
+ * sheds the same decisions first. A short stall sheds nothing, since its queue drains in time: the
+ * overload must have lasted for half of the read's timeout.
+ */
+final class ReadAdmission {
+  static final String EXPIRED_MESSAGE = "the read's timeout passed in the node's queue";
+  static final String SHED_MESSAGE = "decisions exceed the capacity of the node's event loop";
+
+  /** Up to this queue delay, all ranks are admitted. */
+  private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** From this queue delay on, no rank is admitted. */
+  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+  /** Shedding empties the queue, so an overload ends only after this time without any. */
+  private static final long OVERLOAD_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** The client's default, for a read that names none. */
+  private static final int DEFAULT_TIMEOUT_MILLIS = 1000;
+
+  private long delayNanos;
+  private long sampledNanos;
+  private long overloadStartNanos;
+  private long holdEndNanos = Long.MIN_VALUE;
+
+  /** Returns when the caller of {@code read} stops waiting, or {@link Long#MAX_VALUE}. */
+  static long computeExpiryNanos(Read read, long arrivalNanos) {
+    return read.timeoutMillis() == Read.NO_TIMEOUT
+        ? Long.MAX_VALUE
+        : arrivalNanos + TimeUnit.MILLISECONDS.toNanos(read.timeoutMillis());
+  }
+
+  /** Records that a write has left the event loop's queue after {@code newDelayNanos}. */
+  void recordQueueDelay(long newDelayNanos, long nowNanos) {
+    boolean isQueueStanding =
+        delayNanos > MIN_DELAY_NANOS && nowNanos - newDelayNanos - sampledNanos < MAX_DELAY_NANOS;
+    if (!isQueueStanding && nowNanos >= holdEndNanos) {
+      overloadStartNanos = nowNanos - newDelayNanos;
+    }
+    delayNanos = newDelayNanos;
+    sampledNanos = nowNanos;
+  }
+
+  /** Returns whether to look for the position of {@code read}. */
+  boolean tryAdmitPosition(Read read, long nowNanos) {
+    int rank = Math.min(read.rank(), Read.RANK_COUNT - 1);
+    long maxDelayNanos =
+        MAX_DELAY_NANOS - (MAX_DELAY_NANOS - MIN_DELAY_NANOS) * rank / (Read.RANK_COUNT - 1);
+    int timeoutMillis =
+        read.timeoutMillis() == Read.NO_TIMEOUT ? DEFAULT_TIMEOUT_MILLIS : read.timeoutMillis();
+    if (delayNanos - (nowNanos - sampledNanos) <= maxDelayNanos
+        || nowNanos - overloadStartNanos < TimeUnit.MILLISECONDS.toNanos(timeoutMillis) / 2) {
+      return true;
+    }
+    holdEndNanos = nowNanos + OVERLOAD_HOLD_NANOS;
+    return false;
+  }
+}
