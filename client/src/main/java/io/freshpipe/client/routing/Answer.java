@@ -21,6 +21,9 @@ record Answer(
   /** Leaves room to add to a bound without overflow. */
   static final long MAX_BOUND_NANOS = Long.MAX_VALUE / 4;
 
+  /** What old clock readings can add to a bound with no fault. */
+  private static final long MAX_USUAL_GAP_NANOS = 500 * MILLISECOND;
+
   // Allows the client's clock to run 0.1% slow.
   static final long DRIFT_DIVISOR = 1000;
 
@@ -50,7 +53,7 @@ record Answer(
           + describeSlowestStage();
     } else if (context.limitingSource() != null) {
       return "source " + context.limitingSource() + " is behind";
-    } else if (peerElapsedNanos > 2 * context.boundNanos() + ReplicaSelector.LAG_THRESHOLD_NANOS) {
+    } else if (peerElapsedNanos > 2 * context.boundNanos() + MAX_USUAL_GAP_NANOS) {
       return "a peer's clock has counted "
           + peerElapsedNanos / MILLISECOND
           + " ms, so the node may have been suspended";

@@ -1,5 +1,8 @@
 package io.freshpipe.client.routing;
 
+import static io.freshpipe.client.routing.AttemptBudget.EARLY_SHARE;
+import static io.freshpipe.client.routing.AttemptBudget.OPTIONAL_SHARE;
+import static io.freshpipe.client.routing.AttemptBudget.UNLIMITED_SHARE;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import static io.freshpipe.protocol.message.ClockReading.UNKNOWN_MACHINE;
 
@@ -9,54 +12,110 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Selects the clocks for the attempts that a decision sends at one instant. Their answers are
- * readings for each other, and so are the {@link RecentClocks}. Another node is asked only if those
- * would give a loose bound. The selection affects only the size of a bound, and never its truth.
+ * Selects the clocks for a decision's attempts. Their answers are readings for each other, also for
+ * later hedges, and so are the {@link RecentClocks}. Another node is asked only if those would add
+ * an eighth of the read's maximum to a bound. The selection affects only the size of a bound, and
+ * never its truth.
  */
 final class ClockReadings {
-  /** The most that old readings may add to a bound, before another frame is worth its cost. */
-  static final long MAX_GAP_NANOS = 60 * MILLISECOND;
-
-  /** Leaves a margin for the error in the expected age of a proof. */
-  private static final long MAX_EXPECTED_GAP_NANOS = 45 * MILLISECOND;
-
   /**
    * A reading that is this much later than its answer is also requested from the other replicas.
    */
   static final long HEDGE_DELAY_NANOS = 3 * MILLISECOND;
 
-  /** A client with less frequent reads asks all replicas, since its frames cost little. */
+  /** A client with less frequent reads may ask all replicas, since its frames cost little. */
   private static final long MAX_BUSY_INTERVAL_NANOS = 10 * MILLISECOND;
 
-  /** From this age, a third clock keeps a bound under 100 ms for a third longer. */
-  static final long OLD_PROOF_NANOS = 35 * MILLISECOND;
+  /** An attempt that follows the first by more starts over, since the delay adds to its bound. */
+  private static final long MAX_REUSE_NANOS = 60 * MILLISECOND;
 
   /** Limits the work for each answer of a decision with many keys. */
-  private static final int MAX_SHARED_CLOCKS = 4;
+  private static final int MAX_SHARED_CLOCKS = 5;
 
   private final CoreContext context;
   private final RemoteClocks clocks;
-  private final long sentAt;
+  private final long startedAt;
   private final long hedgeDelayNanos;
+  private final long maxGapNanos;
   private final List<RemoteClock> sharedClocks = new ArrayList<>(MAX_SHARED_CLOCKS);
+  private final List<ReadAttempt> deferredAttempts = new ArrayList<>(0);
+  // The instant of the newest attempts, and the index of their first clock in sharedClocks.
+  private long sentAt;
+  private int firstNewIndex;
+  private int unansweredReadCount;
 
-  ClockReadings(CoreContext context, long now, long hedgeDelayNanos) {
+  ClockReadings(CoreContext context, long now, long hedgeDelayNanos, long maxBoundNanos) {
     this.hedgeDelayNanos = hedgeDelayNanos;
     this.context = context;
+    maxGapNanos = maxBoundNanos / 8;
     clocks = context.remoteClocks();
-    sentAt = clocks.createInstant(now);
+    startedAt = clocks.createInstant(now);
+    sentAt = startedAt;
   }
 
+  /** Returns the instant that a reading must follow. It precedes every attempt. */
+  long getStartedAt() {
+    return startedAt;
+  }
+
+  /** Returns the instant that precedes the newest attempts. */
   long getSentAt() {
     return sentAt;
+  }
+
+  /** Returns the time after which a response is later than almost all others. */
+  long getHedgeDelayNanos() {
+    return hedgeDelayNanos;
+  }
+
+  /** Returns the most that old readings may add to a bound, before a frame is worth its cost. */
+  long getMaxGapNanos() {
+    return maxGapNanos;
+  }
+
+  /** Prepares for further attempts at {@code now}, and returns false if they need new readings. */
+  boolean tryReuse(long now) {
+    if (now - startedAt > Math.min(MAX_REUSE_NANOS, maxGapNanos)) {
+      return false;
+    }
+    sentAt = clocks.createInstant(now);
+    firstNewIndex = sharedClocks.size();
+    return true;
   }
 
   /** Records a request whose response has a reading of {@code clock}. */
   void addClock(RemoteClock clock) {
     clock.recordRequest(sentAt);
+    shareClock(clock);
+  }
+
+  private void shareClock(RemoteClock clock) {
     if (sharedClocks.size() < MAX_SHARED_CLOCKS && !sharedClocks.contains(clock)) {
       sharedClocks.add(clock);
     }
+  }
+
+  /** Records a read whose first response the decision needs in any case. */
+  void addUnansweredRead() {
+    unansweredReadCount++;
+  }
+
+  /** Checks the deferred answers once every read has a response, and thus a reading. */
+  void removeUnansweredRead() {
+    if (--unansweredReadCount == 0) {
+      deferredAttempts.forEach(ReadAttempt::beginCheck);
+      deferredAttempts.clear();
+    }
+  }
+
+  /**
+   * Defers the check of an answer while the decision waits for another key, whose answer will be a
+   * reading. A decision of many keys has enough readings without that.
+   */
+  boolean tryDeferCheck(ReadAttempt attempt) {
+    return unansweredReadCount > 0
+        && unansweredReadCount + deferredAttempts.size() <= MAX_SHARED_CLOCKS
+        && deferredAttempts.add(attempt);
   }
 
   boolean hasResponsivePeer(int partition, int nodeId) {
@@ -68,77 +127,111 @@ final class ClockReadings {
     return false;
   }
 
-  /** Returns whether the client has had contact with a node just before its expected proof. */
-  boolean hasRecentContact(int nodeId) {
+  /** Returns the time from the client's last contact with a node to its expected proof. */
+  long estimateGapNanos(int nodeId) {
     RemoteClock node = clocks.getClock(nodeId);
-    return hasReadingJustBefore(node, estimateProofAt(node));
+    return measureGapNanos(node, estimateProofAt(node));
   }
 
   /** Requests the readings that an answer of {@code node} is expected to need. */
   void requestExpectedReadings(int partition, RemoteClock node) {
     long proofAt = estimateProofAt(node);
-    boolean hasContact = hasReadingJustBefore(node, proofAt);
-    if (hasContact && expectsOtherReadings(node.estimateRoundTripNanos(sentAt))) {
+    long nodeGapNanos = measureGapNanos(node, proofAt);
+    if (nodeGapNanos < maxGapNanos && expectsOtherReadings(node.estimateRoundTripNanos(sentAt))) {
       return;
     }
-    boolean needsThirdClock = hasContact && sentAt - clocks.getLastOldProofAt() < OLD_PROOF_NANOS;
-    boolean isMachineKnown = node.getMachineId() != UNKNOWN_MACHINE;
     List<Integer> replicaIds = context.routing().getReplicas(partition);
-    for (RemoteClock other : sharedClocks) {
-      if (isMachineKnown
-          && other.isOnOtherMachineThan(node.getMachineId())
-          && (replicaIds.contains(other.nodeId)
-              ? !needsThirdClock
-              : hasContact && hasReadingJustBefore(other, proofAt))) {
-        return;
-      }
-    }
-
-    List<RemoteClock> peers = new ArrayList<>(replicaIds.size());
-    for (int peerId : replicaIds) {
-      RemoteClock peer = clocks.getClock(peerId);
-      boolean isColocated = isMachineKnown && peer.getMachineId() == node.getMachineId();
-      if (peerId != node.nodeId && !isColocated && isResponsive(peerId)) {
-        // The preferred leader has the most recent baseline. A busy client needs none and
-        // alternates,
-        // so that a slow read also gets the reading of the next decision.
-        boolean isFirst =
-            hasContact && !peers.isEmpty() && peer.getRequestedAt() < peers.get(0).getRequestedAt();
-        peers.add(isFirst ? 0 : peers.size(), peer);
-      }
-    }
-    if (isMachineKnown && !peers.isEmpty() && expectsOtherReadings(MAX_BUSY_INTERVAL_NANOS)) {
-      // Other answers still give a looser bound if this peer is late.
-      RemoteClock peer = peers.stream().filter(this::isFast).findFirst().orElse(peers.get(0));
-      requestReading(peer);
-      addClock(peer);
+    long gapNanos = estimateSharedGapNanos(node, replicaIds, proofAt, nodeGapNanos);
+    boolean needsThirdClock = node.hasOldProofSince(sentAt - RemoteClocks.OLD_PROOF_NANOS);
+    if (gapNanos < maxGapNanos && !needsThirdClock) {
       return;
     }
+    boolean isMachineKnown = node.getMachineId() != UNKNOWN_MACHINE;
     boolean isBusy = sentAt - clocks.getLastAttemptAt() < MAX_BUSY_INTERVAL_NANOS;
-    for (RemoteClock peer : peers) {
-      requestReading(peer);
-      addClock(peer);
-      if (isMachineKnown
-          && !needsThirdClock
-          && isBusy
-          && isFast(peer)
-          && peer.isOnOtherMachineThan(node.getMachineId())) {
-        return;
+    boolean hasSecondClock = gapNanos < maxGapNanos;
+    for (RemoteClock peer : listPeers(replicaIds, node, nodeGapNanos < maxGapNanos)) {
+      double share;
+      if (hasSecondClock) {
+        boolean isStalled = node.hasStalledProofSince(sentAt - RemoteClocks.OLD_PROOF_NANOS);
+        share = isStalled && getEndpoint(peer).isIdle(sentAt) ? UNLIMITED_SHARE : OPTIONAL_SHARE;
+      } else {
+        share = gapNanos < 4 * maxGapNanos ? computeTighteningShare(peer) : UNLIMITED_SHARE;
       }
-    }
-  }
-
-  /** Requests a reading from the first, or all, of the peers that have given none. */
-  void requestMissingReadings(ClockBaselines baselines, boolean needsAll) {
-    for (ClockBaselines.Peer peer : baselines.peers()) {
-      RemoteClock clock = clocks.getClock(peer.nodeId());
-      if (!clock.hasReadingSince(sentAt) && isResponsive(clock.nodeId)) {
-        requestReading(clock);
-        if (!needsAll) {
+      if (tryRequestReading(peer, share)) {
+        hasSecondClock |= isMachineKnown && peer.isOnOtherMachineThan(node.getMachineId());
+        if (hasSecondClock && !needsThirdClock && isBusy && isFast(peer)) {
           return;
         }
       }
     }
+  }
+
+  /** Returns what the best of the decision's other clocks is expected to add to the bound. */
+  private long estimateSharedGapNanos(
+      RemoteClock node, List<Integer> replicaIds, long proofAt, long nodeGapNanos) {
+    long gapNanos = Long.MAX_VALUE;
+    for (int index = 0; index < sharedClocks.size(); index++) {
+      RemoteClock other = sharedClocks.get(index);
+      // A hedge does not rely on the nodes that made it necessary.
+      if (node.getMachineId() != UNKNOWN_MACHINE
+          && other.isOnOtherMachineThan(node.getMachineId())
+          && (index >= firstNewIndex || other.hasReadingSince(startedAt))) {
+        // An answer has a reading of each other replica from just before its proof.
+        gapNanos =
+            replicaIds.contains(other.nodeId)
+                ? 0
+                : Math.min(gapNanos, Math.max(nodeGapNanos, measureGapNanos(other, proofAt)));
+      }
+    }
+    return gapNanos;
+  }
+
+  /** Lists the other machines' replicas that may answer, the fast ones first. */
+  private List<RemoteClock> listPeers(
+      List<Integer> replicaIds, RemoteClock node, boolean hasContact) {
+    List<RemoteClock> peers = new ArrayList<>(replicaIds.size());
+    for (int peerId : replicaIds) {
+      RemoteClock peer = clocks.getClock(peerId);
+      boolean isColocated =
+          node.getMachineId() != UNKNOWN_MACHINE && peer.getMachineId() == node.getMachineId();
+      boolean isLate = sentAt > startedAt && isPending(peer) && sharedClocks.contains(peer);
+      if (peerId != node.nodeId && !isColocated && !isLate && isResponsive(peerId)) {
+        // The preferred leader has the most recent baseline. A busy client needs none and
+        // alternates, so that a slow read also gets the reading of the next decision.
+        boolean isFirst =
+            !peers.isEmpty()
+                && (isFast(peer) == isFast(peers.get(0))
+                    ? hasContact && peer.getRequestedAt() < peers.get(0).getRequestedAt()
+                    : isFast(peer));
+        peers.add(isFirst ? 0 : peers.size(), peer);
+      }
+    }
+    return peers;
+  }
+
+  /**
+   * Requests a reading from the first, or all, of the peers that have given none. Returns false if
+   * the budget has refused one.
+   *
+   * @param share the request's share of the budget, or 0 if it only lowers a bound by much
+   */
+  boolean requestMissingReadings(ClockBaselines baselines, boolean needsAll, double share) {
+    for (ClockBaselines.Peer peer : baselines.peers()) {
+      RemoteClock clock = clocks.getClock(peer.nodeId());
+      if (!clock.hasReadingSince(startedAt) && isResponsive(clock.nodeId)) {
+        if (!tryRequestReading(clock, share == 0 ? computeTighteningShare(clock) : share)) {
+          return false;
+        } else if (!needsAll) {
+          break;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** A much lower bound is worth a frame, unless the peer has no time for it. */
+  private double computeTighteningShare(RemoteClock peer) {
+    return getEndpoint(peer).isSaturated(sentAt) ? EARLY_SHARE : UNLIMITED_SHARE;
   }
 
   /** Returns the clocks that may limit the age of an answer with {@code baselines}. */
@@ -151,7 +244,7 @@ final class ClockReadings {
         candidates.add(clock);
       }
     }
-    clocks.getRecentClocks().collectClocks(sentAt, candidates);
+    clocks.getRecentClocks().collectClocks(startedAt, candidates);
     return candidates;
   }
 
@@ -167,10 +260,15 @@ final class ClockReadings {
   }
 
   /** A repeated request would only add to the load of a node that is slow to answer. */
-  private void requestReading(RemoteClock clock) {
-    if (clock.getRequestedAt() < sentAt) {
+  private boolean tryRequestReading(RemoteClock clock, double share) {
+    if (clock.getRequestedAt() < startedAt) {
+      if (!context.attemptBudget().tryAcquire(share, sentAt)) {
+        return false;
+      }
       clocks.requestReading(clock, sentAt);
     }
+    shareClock(clock);
+    return true;
   }
 
   boolean hasPendingReading(List<RemoteClock> candidates) {
@@ -192,21 +290,25 @@ final class ClockReadings {
   }
 
   private boolean isPending(RemoteClock clock) {
-    return clock.getRequestedAt() >= sentAt
-        && !clock.hasReadingSince(sentAt)
+    return clock.getRequestedAt() >= startedAt
+        && !clock.hasReadingSince(startedAt)
         && isResponsive(clock.nodeId);
   }
 
   private long estimateProofAt(RemoteClock node) {
-    return sentAt - Math.min(node.getProofAgeNanos(), ReplicaSelector.LAG_THRESHOLD_NANOS);
+    return sentAt - clocks.estimateProofAgeNanos(node);
   }
 
   private boolean isResponsive(int nodeId) {
     return context.pool().getEndpoint(nodeId).assessPenalty(sentAt) == 0;
   }
 
-  private static boolean hasReadingJustBefore(RemoteClock clock, long instant) {
+  private Endpoint getEndpoint(RemoteClock clock) {
+    return context.pool().getEndpoint(clock.nodeId);
+  }
+
+  private static long measureGapNanos(RemoteClock clock, long instant) {
     ClockHistory.Reading reading = clock.history.findReadingBefore(instant);
-    return reading != null && instant - reading.receivedNanos() < MAX_EXPECTED_GAP_NANOS;
+    return reading == null ? Long.MAX_VALUE : instant - reading.receivedNanos();
   }
 }

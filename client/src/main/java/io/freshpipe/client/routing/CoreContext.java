@@ -9,4 +9,5 @@ record CoreContext(
     DeliveredAnswers deliveredAnswers,
     DeliveryOrder deliveryOrder,
     RemoteClocks remoteClocks,
+    AttemptBudget attemptBudget,
     OffsetChecker offsetChecker) {}

@@ -58,6 +58,7 @@ final class Decision {
   private long slowCallDeadline;
   private long orderDeadline = Long.MAX_VALUE;
   private boolean isStarted;
+  private @Nullable ClockReadings lastReadings;
 
   // The session's id when the decision began to wait for a table, and then that of its reads.
   private HistoryId historyId = HistoryId.INITIAL;
@@ -312,6 +313,7 @@ final class Decision {
     }
     pendingReads.values().forEach(PendingRead::cancel);
     pendingReads.clear();
+    lastReadings = null;
     orderedCall.setResults(List.of(), /* newIsSettled= */ false);
     start();
     return true;
@@ -426,7 +428,15 @@ final class Decision {
         candidates.forEach(nodeId -> keyCountByNode.merge(nodeId, 1, Integer::sum));
       }
     }
-    ClockReadings readings = new ClockReadings(context, now, selector.getHedgeDelay(false));
+    if (candidatesByRead.isEmpty()) {
+      return;
+    }
+    ClockReadings readings =
+        lastReadings != null && lastReadings.tryReuse(now)
+            ? lastReadings
+            : new ClockReadings(
+                context, now, selector.getHedgeDelay(false), options.maxStaleness().toNanos());
+    lastReadings = readings;
     Comparator<Integer> order = selector.createOrder(keyCountByNode, readings, now);
     candidatesByRead.forEach(
         (read, candidates) ->

@@ -38,6 +38,9 @@ final class Endpoint {
   private static final long MAX_RECONNECT_DELAY_NANOS = 250 * MILLISECOND;
   private static final int TARGET_FRAME_BYTES = 1 << 20;
   private static final long NO_CONNECTION = 0;
+  private static final long LOAD_LIFETIME_NANOS = SECOND;
+  private static final int IDLE_LOAD_PERCENT = 50;
+  private static final int SATURATED_LOAD_PERCENT = 90;
   // The range of the upload time that timeouts allow: from 64 kB/s down to 1 kB/s.
   private static final long MIN_UPLOAD_NANOS_PER_BYTE = SECOND / 64_000;
   private static final long MAX_UPLOAD_NANOS_PER_BYTE = SECOND / 1000;
@@ -68,6 +71,8 @@ final class Endpoint {
   private long peakAnsweredBytes;
   private long pingOverdueAt;
   private long failingSince;
+  private int loadPercent;
+  private long loadExpiresAt;
   private long uploadNanosPerByte = MIN_UPLOAD_NANOS_PER_BYTE;
 
   private record PendingRequest(long sentAt, int byteCount, Consumer<Response> handler) {}
@@ -101,6 +106,20 @@ final class Endpoint {
   /** Returns whether the last connection failed, and no other has opened since. */
   boolean hasFailed() {
     return failure != null;
+  }
+
+  /** Returns the load in the node's last answer to a read, or 0 if that is old or has none. */
+  int getLoadPercent(long now) {
+    return now < loadExpiresAt ? loadPercent : 0;
+  }
+
+  boolean isIdle(long now) {
+    return getLoadPercent(now) < IDLE_LOAD_PERCENT;
+  }
+
+  /** Returns whether a further request would delay the node's others. */
+  boolean isSaturated(long now) {
+    return getLoadPercent(now) >= SATURATED_LOAD_PERCENT;
   }
 
   /** Returns how long requests have waited with no response, or 0 if none waits. */
@@ -225,7 +244,19 @@ final class Endpoint {
     }
   }
 
+  private void recordLoad(int percent) {
+    if (percent != Response.UNKNOWN_LOAD) {
+      loadPercent = percent;
+      loadExpiresAt = unansweredSince + LOAD_LIFETIME_NANOS;
+    }
+  }
+
   private void completeRequest(Response response) {
+    if (response instanceof Response.Context answer) {
+      recordLoad(answer.loadPercent());
+    } else if (response instanceof Response.Failure refusal) {
+      recordLoad(refusal.loadPercent());
+    }
     PendingRequest request = pendingRequests.remove(response.requestId());
     if (request != null) {
       pendingBytes -= request.byteCount();

@@ -38,9 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The attempts to read one key. A round tries each replica once: the next after the hedge delay, or
- * at once after a failure or a stale answer. Rounds repeat with a backoff until the read settles. A
- * request beside a pending one or after a fresh answer is a hedge, which the {@link HedgeBudget}
- * limits.
+ * at once after a failure or a stale answer. Rounds repeat with a backoff until the read settles.
+ * The {@link AttemptBudget} limits the attempts that load can cause.
  */
 final class PendingRead {
   // How long a stale answer waits for a silent replica that might be fresh.
@@ -49,6 +48,10 @@ final class PendingRead {
   private static final long MIN_BACKOFF_NANOS = 5 * MILLISECOND;
   private static final long MAX_BACKOFF_NANOS = 50 * MILLISECOND;
   private static final long MAX_SHED_BACKOFF_NANOS = 500 * MILLISECOND;
+
+  /** A read with no pending attempt retries after this long, even if the budget is used up. */
+  private static final long MAX_REFUSED_NANOS = 250 * MILLISECOND;
+
   private static final int MAX_SESSION_WAIT_MILLIS = 50;
   private static final int MAX_LATEST_WAIT_MILLIS = 500;
   private static final int MAX_EXPIRED_ANSWER_COUNT = 3;
@@ -98,7 +101,12 @@ final class PendingRead {
   private long previousReadOffset;
   private int attemptCount;
   private int expiredAnswerCount;
+  private int lastNodeId;
+  // The readings that count this read as unanswered.
+  private @Nullable ClockReadings awaitingReadings;
+  private boolean hasGivenUp;
   private long firstAttemptAt;
+  private long lastAttemptAt;
   private long nextAttemptAt;
   private long backoff;
   private long graceEndsAt = Long.MAX_VALUE;
@@ -288,12 +296,15 @@ final class PendingRead {
         return false;
       }
     }
+    if (hasGivenUp) {
+      return true;
+    }
     if (options.onStale() == OnStale.MARK) {
       return haveAllResponded() || now >= graceEndsAt;
     }
     // A healthy replica's bound varies from tick to tick, so a retry may meet a tight maximum.
     return haveAllResponded()
-        && (bestAnswer.context().boundNanos() > ReplicaSelector.LAG_THRESHOLD_NANOS
+        && (bestAnswer.context().boundNanos() > context.remoteClocks().getLagThresholdNanos()
             || now >= graceEndsAt);
   }
 
@@ -306,17 +317,73 @@ final class PendingRead {
       nextAttemptAt = now + selector.getHedgeDelay(isLatest);
       return List.of();
     }
-    List<Integer> candidates = selector.selectHealthiest(listUntriedReplicas(), partition, now);
-    if (candidates.isEmpty()) {
+    List<Integer> untriedIds = listUntriedReplicas();
+    List<Integer> candidates =
+        isSent() && (wasShed || expectsResponse(now))
+            ? selector.selectHedgeTargets(untriedIds, partition, now - firstAttemptAt, now)
+            : selector.selectHealthiest(untriedIds, partition, now);
+    if (untriedIds.isEmpty()) {
       triedNodes.clear();
       backoff = Math.min(MAX_BACKOFF_NANOS, Math.max(MIN_BACKOFF_NANOS, backoff * 2));
       nextAttemptAt = now + backoff;
-    } else if (isHedge(now) && !selector.getHedgeBudget().tryAcquire(now >= getOverdueAt())) {
+    } else if (isSent() && !tryAcquireAttempt(candidates, now)) {
       context.counters().refusedHedgeCount.increment();
       nextAttemptAt = now < getOverdueAt() ? getOverdueAt() : now + recordOverdueAttempts(now);
+      endRefusedRepeat(now);
       return List.of();
     }
     return candidates;
+  }
+
+  private boolean tryAcquireAttempt(List<Integer> candidates, long now) {
+    return !candidates.isEmpty()
+        && context.attemptBudget().tryAcquire(computeShare(candidates, now), now);
+  }
+
+  /** Returns the share of the budget that an attempt on one of {@code candidates} may use. */
+  private double computeShare(List<Integer> candidates, long now) {
+    boolean isHedge = expectsResponse(now);
+    if (!isHedge
+        && !wasShed
+        && (!isResponsive(lastNodeId, now) || now - lastAttemptAt >= MAX_REFUSED_NANOS)) {
+      return AttemptBudget.UNLIMITED_SHARE;
+    } else if (bestAnswer != null && isFresh(bestAnswer, now)) {
+      return AttemptBudget.EARLY_SHARE;
+    }
+    boolean isSaturated = selector.areAllSaturated(candidates, now);
+    if (wasShed || backoff > 0 || (isSaturated && isKnownStale(candidates.get(0), now))) {
+      return AttemptBudget.RETRY_SHARE;
+    } else if (!isHedge && !isSaturated) {
+      // The cause is then not load, and each replica is asked only once.
+      return AttemptBudget.UNLIMITED_SHARE;
+    } else if (isHedge && now < getOverdueAt()) {
+      return isSaturated ? 0 : AttemptBudget.EARLY_SHARE;
+    }
+    // During an election, the hedges of latest reads cannot win, but those of session reads can.
+    return AttemptBudget.computeOverdueShare(isLatest ? 0 : now - getOverdueAt());
+  }
+
+  /** Returns whether a replica has recently failed, or given a bound that the sum makes stale. */
+  private boolean isKnownStale(int nodeId, long now) {
+    return selector.getPartitionLagNanos(nodeId, partition, now) >= BUDGET_NANOS / 2;
+  }
+
+  /**
+   * Settles for the present answer if it is fresh, or if all other replicas are overloaded and
+   * stale.
+   */
+  private void endRefusedRepeat(long now) {
+    if (bestAnswer != null
+        && !hasGivenUp
+        && pendingAttempts.isEmpty()
+        && (isFresh(bestAnswer, now)
+            || (!isFresh(bestAnswer, bestAnswer.receivedAt())
+                && selector.areAllSaturated(listUntriedReplicas(), now)
+                && listUntriedReplicas().stream().allMatch(id -> isKnownStale(id, now))))) {
+      hasGivenUp = true;
+      secondAnswerDeadline = 0;
+      changeListener.run();
+    }
   }
 
   /**
@@ -334,18 +401,27 @@ final class PendingRead {
     long waitedNanos = now - firstAttemptAt;
     return isShed
         ? Math.min(MAX_SHED_BACKOFF_NANOS, 8 * waitedNanos + MIN_BACKOFF_NANOS)
-        : Math.min(MAX_BACKOFF_NANOS, waitedNanos / 2);
+        : now - getOverdueAt() < AttemptBudget.RAMP_NANOS
+            ? AttemptBudget.RAMP_NANOS / 3
+            : Math.min(MAX_BACKOFF_NANOS, waitedNanos / 2);
   }
 
-  /**
-   * Returns whether a node that is not known to be silent may still answer the read, or one was
-   * overloaded.
-   */
-  private boolean isHedge(long now) {
-    return wasShed
-        || (!pendingAttempts.isEmpty()
-            && pendingAttempts.keySet().stream()
-                .anyMatch(nodeId -> context.pool().getEndpoint(nodeId).assessPenalty(now) == 0));
+  /** Returns whether a node that is not known to be silent may still answer the read. */
+  private boolean expectsResponse(long now) {
+    return pendingAttempts.keySet().stream().anyMatch(nodeId -> isResponsive(nodeId, now));
+  }
+
+  private boolean isResponsive(int nodeId, long now) {
+    return context.pool().getEndpoint(nodeId).assessPenalty(now) == 0;
+  }
+
+  /** Records that an attempt has a response, which may still need clock readings. */
+  void onArrival() {
+    ClockReadings readings = awaitingReadings;
+    if (readings != null) {
+      awaitingReadings = null;
+      readings.removeUnansweredRead();
+    }
   }
 
   private long getOverdueAt() {
@@ -357,8 +433,14 @@ final class PendingRead {
       context.counters().hedgedReadCount.increment();
     } else {
       firstAttemptAt = now;
-      selector.getHedgeBudget().recordRead();
+      context.attemptBudget().recordRead(now);
+      if (!isLatest) {
+        awaitingReadings = readings;
+        readings.addUnansweredRead();
+      }
     }
+    lastNodeId = nodeId;
+    lastAttemptAt = now;
     triedNodes.add(nodeId);
     nextAttemptAt = now + selector.getHedgeDelay(isLatest);
     if (attemptCount > 1) {
@@ -369,12 +451,11 @@ final class PendingRead {
     ReadAttempt attempt =
         new ReadAttempt(
             context,
+            this,
             nodeId,
-            partition,
             readings,
             now,
             deadline,
-            options.maxStaleness().toNanos(),
             (id, isFallback) ->
                 createRequest(
                     id,
@@ -404,17 +485,17 @@ final class PendingRead {
     followSplit();
     long now = context.scheduler().getNow();
     BoundArguments sentArguments = arguments;
-    ClockReadings readings = new ClockReadings(context, now, selector.getHedgeDelay(false));
+    ClockReadings readings =
+        new ClockReadings(context, now, selector.getHedgeDelay(false), getMaxStalenessNanos());
 
     ReadAttempt attempt =
         new ReadAttempt(
             context,
+            this,
             nodeId,
-            partition,
             readings,
             now,
             deadline,
-            getMaxStalenessNanos(),
             (id, isFallback) ->
                 createRequest(id, sentArguments.values(), position, minOffset, deadline, false),
             response -> handler.accept(sentArguments, response));
@@ -450,7 +531,8 @@ final class PendingRead {
         waitMillis,
         values,
         eventRecord == null ? null : new ReadEvent(eventRecord.getBytes(), position),
-        rank);
+        rank,
+        (int) Math.min(Integer.MAX_VALUE, remainingNanos / MILLISECOND + 1));
   }
 
   /** Classifies the best answer at {@code now}, advances the session, and ends the read. */
@@ -682,13 +764,17 @@ final class PendingRead {
     }
     secondAnswerDeadline = 0;
     if (bestAnswer == null) {
-      recordFirstAnswer(nodeId, answer.sentAt(), now);
+      recordFirstAnswer(attempt, now);
       if (isLimitedByReplica
-          && nodeBound > ReplicaSelector.LAG_THRESHOLD_NANOS
-          && hasFresherReplica(nodeBound, now)
-          && selector.getHedgeBudget().tryAcquire(false)) {
+          && nodeBound > context.remoteClocks().getLagThresholdNanos()
+          && hasFresherReplica(nodeBound, now)) {
         secondAnswerDeadline = now + selector.getHedgeDelay(isLatest);
       }
+    }
+    if (answer.sentAt() > firstAttemptAt
+        && isFresh(answer, now)
+        && (bestAnswer == null || !isFresh(bestAnswer, now))) {
+      context.attemptBudget().recordWin(attempt.showsSpareCapacity(!pendingAttempts.isEmpty()));
     }
     if (bestAnswer == null
         || (answer.isFresherThan(bestAnswer) && response.offset() >= getMinOffset())) {
@@ -721,12 +807,10 @@ final class PendingRead {
             == context.routing().getFingerprint(view.definition(), partitionCount);
   }
 
-  private void recordFirstAnswer(int answeringId, long sentAt, long now) {
+  private void recordFirstAnswer(ReadAttempt attempt, long now) {
+    long sentAt = attempt.getSentAt();
     graceEndsAt = now + GRACE_PERIOD_NANOS + 2 * selector.getHedgeDelay(isLatest);
-    selector.recordRoundTrip(isLatest, now - sentAt);
-    if (now - firstAttemptAt < OVERDUE_DELAY_NANOS && !selector.isShedding(answeringId, now)) {
-      selector.getHedgeBudget().recordFastAnswer();
-    }
+    selector.recordRoundTrip(isLatest, attempt.getRoundTripNanos());
     if (sentAt > firstAttemptAt) {
       context.counters().wonHedgeCount.increment();
     }
@@ -787,10 +871,12 @@ final class PendingRead {
                 && other.view().id() == bestAnswer.view().id();
     if (isUsable) {
       bestAnswer = other;
+      onArrival();
     }
   }
 
   private void restartRound(long now) {
+    hasGivenUp = false;
     triedNodes.clear();
     respondedNodes.clear();
     nextAttemptAt = now;

@@ -37,6 +37,7 @@ final class PositionRead {
   private long acknowledgedOffset = NO_OFFSET;
   private long acknowledgedAt;
   private long endsAt = Long.MAX_VALUE;
+  private int hedgeCount;
   private boolean hasEnded;
   private boolean isOverdue;
 
@@ -52,7 +53,7 @@ final class PositionRead {
     this.deadline = deadline;
     this.changeListener = changeListener;
     timer = context.scheduler().createTimer(this::sendNextAttempt);
-    selector.getHedgeBudget().recordRead();
+    context.attemptBudget().recordRead(context.scheduler().getNow());
   }
 
   /** Returns null until the write has shown that the position is that of this decision's copy. */
@@ -96,13 +97,13 @@ final class PositionRead {
     acknowledgedOffset = offset;
     acknowledgedAt = context.scheduler().getNow();
     endsAt = acknowledgedAt + read.getMaxStalenessNanos();
-    boolean expectsAnswer =
-        pendingAttempts.keySet().stream().anyMatch(nodeId -> !isLagging(nodeId, acknowledgedAt));
+
     if (hasFreshAnswer(acknowledgedAt)) {
       selector.getPositionRoundTrips().addSample(0);
       endAttempts();
     } else if (!hasEnded) {
-      timer.scheduleAfter(expectsAnswer ? selector.getPositionRoundTrips().getHedgeDelay() : 0);
+      timer.scheduleAfter(
+          expectsAnswer(acknowledgedAt) ? selector.getPositionRoundTrips().getHedgeDelay() : 0);
     }
   }
 
@@ -135,23 +136,42 @@ final class PositionRead {
       timer.scheduleAfter(ROUND_DELAY_NANOS);
       return;
     }
-    if (pendingAttempts.keySet().stream().allMatch(nodeId -> isLagging(nodeId, now))
-        || selector
-            .getHedgeBudget()
-            .tryAcquire(now - acknowledgedAt >= PendingRead.OVERDUE_DELAY_NANOS)) {
+    candidates =
+        pendingAttempts.isEmpty()
+            ? selector.selectHealthiest(candidates, read.getPartition(), now)
+            : selector.selectHedgeTargets(
+                candidates, read.getPartition(), now - acknowledgedAt, now);
+    long delayNanos = selector.getPositionRoundTrips().getHedgeDelay();
+    if (!candidates.isEmpty()
+        && context.attemptBudget().tryAcquire(computeShare(candidates, now), now)) {
       context.counters().hedgedReadCount.increment();
-      sendAttempt(
-          selector.selectHealthiest(candidates, read.getPartition(), now).get(0),
-          Position.BEFORE_STORED_COPY);
+      hedgeCount++;
+      sendAttempt(selector.selectLeastLoaded(candidates, now), Position.BEFORE_STORED_COPY);
     } else {
       context.counters().refusedHedgeCount.increment();
+      delayNanos = Math.max(delayNanos, (now - acknowledgedAt) / 2);
     }
-    timer.scheduleAfter(selector.getPositionRoundTrips().getHedgeDelay());
+    timer.scheduleAfter(delayNanos);
+  }
+
+  /** Returns the share of the budget that an attempt on one of {@code candidates} may use. */
+  private double computeShare(List<Integer> candidates, long now) {
+    long overdueNanos = now - acknowledgedAt - PendingRead.OVERDUE_DELAY_NANOS;
+    if (hedgeCount >= context.routing().getReplicas(read.getPartition()).size()) {
+      return AttemptBudget.RETRY_SHARE;
+    } else if (overdueNanos < 0 && expectsAnswer(now)) {
+      return selector.areAllSaturated(candidates, now) ? 0 : AttemptBudget.EARLY_SHARE;
+    }
+    return AttemptBudget.computeOverdueShare(overdueNanos);
+  }
+
+  private boolean expectsAnswer(long now) {
+    return pendingAttempts.keySet().stream().anyMatch(nodeId -> !isLagging(nodeId, now));
   }
 
   private boolean isLagging(int nodeId, long now) {
     return selector.assessPenalty(nodeId, read.getPartition(), now)
-        > ReplicaSelector.LAG_THRESHOLD_NANOS;
+        > context.remoteClocks().getLagThresholdNanos();
   }
 
   private void sendAttempt(int nodeId, Position position) {
@@ -191,6 +211,10 @@ final class PositionRead {
     }
     if (newAnswer != null && (answer == null || newAnswer.isFresherThan(answer))) {
       answer = newAnswer;
+    }
+    if (hasFreshAnswer(now) && position == Position.BEFORE_STORED_COPY) {
+      context.counters().wonHedgeCount.increment();
+      context.attemptBudget().recordWin(attempt.showsSpareCapacity(!pendingAttempts.isEmpty()));
     }
     if (hasFreshAnswer(now) || isFinal(error)) {
       endAttempts();

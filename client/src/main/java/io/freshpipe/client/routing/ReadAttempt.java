@@ -22,6 +22,8 @@ final class ReadAttempt {
   }
 
   private final Scheduler scheduler;
+  private final AttemptBudget budget;
+  private final PendingRead read;
   private final Endpoint endpoint;
   private final RemoteClocks clocks;
   private final RemoteClock node;
@@ -31,6 +33,8 @@ final class ReadAttempt {
   private final Consumer<Response> responseHandler;
   private final Scheduler.Timer timer;
   private final long sentAt;
+  // About sentAt, but distinct from the instant of every earlier request.
+  private final long sentInstant;
   private final long deadline;
   private final long maxBoundNanos;
   private Response.@Nullable Context unverifiedAnswer;
@@ -38,6 +42,8 @@ final class ReadAttempt {
   private long peerElapsedNanos = ClockSum.UNKNOWN_NANOS;
   private long fallbackAt;
   private List<RemoteClock> awaitedClocks = List.of();
+  private List<RemoteClock> lateClocks = List.of();
+  private boolean isDeferred;
   private boolean isWaiting;
   private boolean hasAskedPeer;
   private boolean hasAskedAllPeers;
@@ -48,23 +54,25 @@ final class ReadAttempt {
 
   ReadAttempt(
       CoreContext context,
+      PendingRead read,
       int nodeId,
-      int partition,
       ClockReadings readings,
       long sentAt,
       long deadline,
-      long maxBoundNanos,
       RequestFactory requestFactory,
       Consumer<Response> responseHandler) {
     scheduler = context.scheduler();
     endpoint = context.pool().getEndpoint(nodeId);
     clocks = context.remoteClocks();
     node = clocks.getClock(nodeId);
-    this.partition = partition;
+    this.read = read;
+    budget = context.attemptBudget();
+    partition = read.getPartition();
+    sentInstant = readings.getSentAt();
     this.readings = readings;
     this.sentAt = sentAt;
     this.deadline = deadline;
-    this.maxBoundNanos = maxBoundNanos;
+    maxBoundNanos = read.getMaxStalenessNanos();
     this.requestFactory = requestFactory;
     this.responseHandler = responseHandler;
     timer = scheduler.createTimer(this::onTimeout);
@@ -107,6 +115,12 @@ final class ReadAttempt {
     return roundTripNanos;
   }
 
+  /** Returns whether the node was not overloaded. A slow hedge can win by chance in an overload. */
+  boolean showsSpareCapacity(boolean isHedge) {
+    return !endpoint.isSaturated(sentAt)
+        && (!isHedge || roundTripNanos < PendingRead.OVERDUE_DELAY_NANOS);
+  }
+
   /** Returns the time on a second machine's clock that adds to the bound of the answer. */
   long getPeerElapsedNanos() {
     return peerElapsedNanos;
@@ -122,7 +136,7 @@ final class ReadAttempt {
 
   /** Returns whether the answer of a replica that does not lag needs only the readings. */
   boolean isAwaitingReadings() {
-    return hasUnverifiedAnswerWithin(ReplicaSelector.LAG_THRESHOLD_NANOS) && !isResent;
+    return hasUnverifiedAnswerWithin(clocks.getLagThresholdNanos()) && !isResent;
   }
 
   int getAnswerBytes() {
@@ -140,17 +154,37 @@ final class ReadAttempt {
     long now = scheduler.getNow();
     roundTripNanos = now - sentAt;
     if (response instanceof Response.Context answer && answer.clockBaselines().hasReading()) {
-      clocks.recordAnswer(node, answer.clockBaselines(), readings.getSentAt(), now);
+      clocks.recordAnswer(node, answer.clockBaselines(), sentInstant, now);
     }
-    if (!isAbandoned && response instanceof Response.Context answer) {
-      unverifiedAnswer = answer;
-      checkOrAwaitReadings();
-    } else {
+    read.onArrival();
+    if (isAbandoned || !(response instanceof Response.Context answer)) {
       responseHandler.accept(response);
+      return;
     }
+    unverifiedAnswer = answer;
+    isDeferred = true;
+    if (answer.clockBaselines().getUncoveredNanos() != 0
+        && isAwaitingReadings()
+        && readings.tryDeferCheck(this)) {
+      // The other key may be unavailable.
+      timer.scheduleAt(now + Math.min(PendingRead.GRACE_PERIOD_NANOS, (deadline - now) / 4));
+    } else {
+      beginCheck();
+    }
+  }
+
+  /** Checks an answer that has arrived, and sets the times at which its readings are late. */
+  void beginCheck() {
+    if (!isDeferred) {
+      return;
+    }
+    isDeferred = false;
+    checkOrAwaitReadings();
     if (unverifiedAnswer != null && !isResent) {
+      long now = scheduler.getNow();
       // The delays grow with the round trip, so that more requests do not double an overload.
-      long hedgeDelayNanos = ClockReadings.HEDGE_DELAY_NANOS + roundTripNanos;
+      long hedgeDelayNanos =
+          Math.max(readings.getHedgeDelayNanos(), ClockReadings.HEDGE_DELAY_NANOS + roundTripNanos);
       long delayNanos = Math.max(PendingRead.OVERDUE_DELAY_NANOS, hedgeDelayNanos);
       fallbackAt = now + Math.min(delayNanos, (deadline - now) / 4);
       timer.scheduleAt(Math.min(fallbackAt, now + hedgeDelayNanos));
@@ -178,26 +212,24 @@ final class ReadAttempt {
     }
 
     ProofAge age =
-        new ProofAge(node, baselines, readings.listClocks(baselines), readings.getSentAt());
+        new ProofAge(node, baselines, readings.listClocks(baselines), readings.getStartedAt());
     long limitNanos = age.computeLimitNanos();
+    // The limit ends at the start of the readings, and the read adds the time since this attempt.
     peerElapsedNanos =
         limitNanos == ClockSum.UNKNOWN_NANOS
             ? limitNanos
-            : limitNanos - Math.min(baselines.getUncoveredNanos(), answer.boundNanos());
+            : limitNanos
+                + (sentInstant - readings.getStartedAt())
+                - Math.min(baselines.getUncoveredNanos(), answer.boundNanos());
     long waitedNanos = scheduler.getNow() - sentAt;
     boolean needsEvidence = needsEvidence(answer.boundNanos(), waitedNanos);
     boolean needsReading = needsEvidence || (!areReadingsLate && isBoundLoose(answer, waitedNanos));
-    if (needsReading
-        && !hasAskedAllPeers
-        && (areReadingsLate || !readings.hasPendingReading(age.clocks()))) {
-      hasAskedAllPeers = needsEvidence || hasAskedPeer;
-      hasAskedPeer = true;
-      readings.requestMissingReadings(baselines, hasAskedAllPeers);
+    if (needsReading && !hasAskedAllPeers) {
+      requestMissingReadings(age, needsEvidence);
     }
     if ((needsReading || isThirdClockWorthWaiting(baselines))
         && readings.hasPendingReading(age.clocks())) {
-      awaitedClocks = new ArrayList<>(age.clocks());
-      awaitedClocks.removeIf(clock -> clock.hasReadingSince(readings.getSentAt()));
+      awaitedClocks = listClocksWithoutReading(age);
       return true;
     }
     if (needsEvidence && !isResent && canFallBack(answer)) {
@@ -208,17 +240,47 @@ final class ReadAttempt {
     return false;
   }
 
+  /** A request beside a late one is a hedge. One that nothing else can replace is not. */
+  private void requestMissingReadings(ProofAge age, boolean needsEvidence) {
+    boolean isHedge = readings.hasPendingReading(age.clocks());
+    if (isHedge && !areReadingsLate) {
+      return;
+    }
+    if (isHedge) {
+      lateClocks = listClocksWithoutReading(age);
+      lateClocks.removeIf(clock -> clock.getRequestedAt() < readings.getStartedAt());
+    }
+    boolean needsAll = needsEvidence || hasAskedPeer;
+    double share =
+        isHedge ? computeHedgeShare() : needsEvidence ? AttemptBudget.UNLIMITED_SHARE : 0;
+    hasAskedAllPeers =
+        readings.requestMissingReadings(age.baselines(), needsAll, share) && needsAll;
+    hasAskedPeer = true;
+  }
+
+  private double computeHedgeShare() {
+    return AttemptBudget.computeOverdueShare(
+        scheduler.getNow() - sentAt - roundTripNanos - PendingRead.OVERDUE_DELAY_NANOS / 2);
+  }
+
+  private List<RemoteClock> listClocksWithoutReading(ProofAge age) {
+    List<RemoteClock> missingClocks = new ArrayList<>(age.clocks());
+    missingClocks.removeIf(clock -> clock.hasReadingSince(readings.getStartedAt()));
+    return missingClocks;
+  }
+
   /** Returns whether another reading may lower the bound by much, or make the answer fresh. */
   private boolean isBoundLoose(Response.Context answer, long waitedNanos) {
     long gapNanos = peerElapsedNanos - answer.clockBaselines().getUncoveredNanos() - waitedNanos;
-    return gapNanos > ClockReadings.MAX_GAP_NANOS || isStaleBySum(answer.boundNanos(), waitedNanos);
+    return gapNanos > readings.getMaxGapNanos() * 4 / 3
+        || isStaleBySum(answer.boundNanos(), waitedNanos);
   }
 
   /** It saves half of the proof's age, and the wait takes up to one more round trip. */
   private boolean isThirdClockWorthWaiting(ClockBaselines baselines) {
     return !areReadingsLate
         && baselines.getUncoveredNanos()
-            > Math.max(ClockReadings.OLD_PROOF_NANOS, 4 * roundTripNanos);
+            > Math.max(RemoteClocks.OLD_PROOF_NANOS, 4 * roundTripNanos);
   }
 
   private boolean isStaleBySum(long nodeBoundNanos, long waitedNanos) {
@@ -229,7 +291,7 @@ final class ReadAttempt {
   /** Returns whether the bound is unknown, or a replica with no lag is stale by the sum alone. */
   private boolean needsEvidence(long nodeBoundNanos, long waitedNanos) {
     return peerElapsedNanos == ClockSum.UNKNOWN_NANOS
-        || (nodeBoundNanos <= ReplicaSelector.LAG_THRESHOLD_NANOS
+        || (nodeBoundNanos <= clocks.getLagThresholdNanos()
             && isStaleBySum(nodeBoundNanos, waitedNanos));
   }
 
@@ -239,11 +301,16 @@ final class ReadAttempt {
   }
 
   private void onTimeout() {
-    if (isResent) {
+    if (isDeferred) {
+      beginCheck();
+    } else if (isResent) {
       completeCheck();
-    } else if (areReadingsLate) {
+    } else if (areReadingsLate && budget.tryAcquire(computeHedgeShare(), scheduler.getNow())) {
       startFallback();
     } else {
+      if (areReadingsLate) {
+        fallbackAt = scheduler.getNow() + PendingRead.OVERDUE_DELAY_NANOS;
+      }
       areReadingsLate = true;
       timer.scheduleAt(fallbackAt);
       checkOrAwaitReadings();
@@ -271,6 +338,9 @@ final class ReadAttempt {
     Response answer = Objects.requireNonNull(unverifiedAnswer);
     unverifiedAnswer = null;
     timer.cancel();
+    if (readings.hasPendingReading(lateClocks)) {
+      budget.recordWin(!endpoint.isSaturated(sentAt));
+    }
     responseHandler.accept(answer);
   }
 }

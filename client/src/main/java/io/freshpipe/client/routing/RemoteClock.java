@@ -7,6 +7,9 @@ import io.freshpipe.protocol.message.ClockReading;
 
 /** One node's clock readings, which arrive with its answers, and the requests for them. */
 final class RemoteClock {
+  /** On an idle node, an older proof shows a fault, such as a partition with no leader. */
+  private static final long STALLED_PROOF_NANOS = 100 * Scheduler.MILLISECOND;
+
   final int nodeId;
   final ClockHistory history = new ClockHistory();
   private long machineId = UNKNOWN_MACHINE;
@@ -15,6 +18,8 @@ final class RemoteClock {
   private long unansweredSince;
   private long roundTripNanos;
   private long proofAgeNanos;
+  private long oldProofAt = Scheduler.DISTANT_PAST;
+  private long stalledProofAt = Scheduler.DISTANT_PAST;
 
   RemoteClock(int nodeId) {
     this.nodeId = nodeId;
@@ -37,8 +42,23 @@ final class RemoteClock {
     return proofAgeNanos;
   }
 
-  void setProofAgeNanos(long nanos) {
+  /** {@code oldNanos} is the age from which a proof is unusually old. */
+  void recordProofAge(long nanos, long oldNanos, long now) {
     proofAgeNanos = nanos;
+    if (nanos > Math.min(oldNanos, STALLED_PROOF_NANOS)) {
+      oldProofAt = now;
+    }
+    if (nanos > STALLED_PROOF_NANOS) {
+      stalledProofAt = now;
+    }
+  }
+
+  boolean hasOldProofSince(long instant) {
+    return oldProofAt > instant;
+  }
+
+  boolean hasStalledProofSince(long instant) {
+    return stalledProofAt > instant;
   }
 
   boolean isOnOtherMachineThan(long otherMachineId) {

@@ -16,6 +16,16 @@ import java.util.Set;
  * that wait for readings, and sends at most one request to each node.
  */
 final class RemoteClocks {
+  /** From this age, a third clock keeps a bound under 100 ms for a third longer. */
+  static final long OLD_PROOF_NANOS = 35 * Scheduler.MILLISECOND;
+
+  private static final long MIN_LAG_THRESHOLD_NANOS = 150 * Scheduler.MILLISECOND;
+
+  /** The oldest proof that the nodes' pacing explains. An older one counts as this in the mean. */
+  private static final long MAX_PACED_PROOF_NANOS = 200 * Scheduler.MILLISECOND;
+
+  private static final int PROOF_SAMPLE_COUNT = 1024;
+
   private final Scheduler scheduler;
   private final ConnectionPool pool;
   private final Scheduler.Timer timer;
@@ -25,7 +35,7 @@ final class RemoteClocks {
   private final List<ReadAttempt> newAttempts = new ArrayList<>();
   private final List<ReadAttempt> waitingAttempts = new ArrayList<>();
   private long lastInstant;
-  private long lastOldProofAt = Scheduler.DISTANT_PAST;
+  private long meanProofAgeNanos;
   private long lastAttemptAt = Scheduler.DISTANT_PAST;
 
   RemoteClocks(Scheduler scheduler, ConnectionPool pool) {
@@ -72,15 +82,26 @@ final class RemoteClocks {
     scheduleWork();
   }
 
-  /** Returns when an answer last had a proof older than {@link ClockReadings#OLD_PROOF_NANOS}. */
-  long getLastOldProofAt() {
-    return lastOldProofAt;
+  /**
+   * Returns the bound above which a replica lags, even if its answer is fresh. It is relative to
+   * the usual age of a proof, since loaded nodes renew their proofs less often.
+   */
+  long getLagThresholdNanos() {
+    return Math.max(MIN_LAG_THRESHOLD_NANOS, meanProofAgeNanos * 5 / 2);
+  }
+
+  /** Returns an age that the proof in the next answer of {@code clock}'s node rarely exceeds. */
+  long estimateProofAgeNanos(RemoteClock clock) {
+    return Math.max(
+        Math.min(clock.getProofAgeNanos(), getLagThresholdNanos()), meanProofAgeNanos * 3 / 2);
   }
 
   void recordAnswer(RemoteClock clock, ClockBaselines baselines, long sentAt, long now) {
-    clock.setProofAgeNanos(baselines.getUncoveredNanos());
-    if (baselines.getUncoveredNanos() > ClockReadings.OLD_PROOF_NANOS) {
-      lastOldProofAt = now;
+    long ageNanos = baselines.getUncoveredNanos();
+    clock.recordProofAge(ageNanos, Math.max(OLD_PROOF_NANOS, meanProofAgeNanos * 3 / 2), now);
+    if (ageNanos > 0) {
+      meanProofAgeNanos +=
+          (Math.min(ageNanos, MAX_PACED_PROOF_NANOS) - meanProofAgeNanos) / PROOF_SAMPLE_COUNT;
     }
     addReading(clock, baselines.arrival(), sentAt, now);
   }

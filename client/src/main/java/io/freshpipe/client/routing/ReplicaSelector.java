@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  * so that a recovered replica is used again.
  */
 final class ReplicaSelector {
-  /** A bound above this marks a replica as lagging, even if the answer is fresh. */
-  static final long LAG_THRESHOLD_NANOS = 150 * MILLISECOND;
+  /** Clients' preference for a recent contact has this resolution. */
+  private static final long GAP_STEP_NANOS = 45 * MILLISECOND;
+
+  /** The load at which a node's pacing holds it while it has spare capacity. */
+  private static final int PACED_LOAD_PERCENT = 80;
 
   private static final long LOAD_STEP_NANOS = MILLISECOND;
   private static final long LATE_MARGIN_NANOS = 40 * MILLISECOND;
@@ -44,7 +47,7 @@ final class ReplicaSelector {
   private final int preferredNodeId;
   private final @Nullable String zone;
   private final Map<Integer, NodeHealth> nodes = new HashMap<>();
-  private final HedgeBudget hedgeBudget = new HedgeBudget();
+
   private final RoundTrips sessionRoundTrips = new RoundTrips(MILLISECOND);
   private final RoundTrips positionRoundTrips = new RoundTrips(MILLISECOND);
   private final RoundTrips latestRoundTrips = new RoundTrips(10 * MILLISECOND);
@@ -139,8 +142,14 @@ final class ReplicaSelector {
     return lastRank;
   }
 
-  HedgeBudget getHedgeBudget() {
-    return hedgeBudget;
+  /**
+   * Returns the bound that a replica recently had for {@code partition}, or 0 if it did not lag.
+   */
+  long getPartitionLagNanos(int nodeId, int partition, long now) {
+    return getHealth(nodeId)
+        .lagByPartition
+        .getOrDefault(partition, Observation.NONE)
+        .getNanosAt(now);
   }
 
   long assessPenalty(int nodeId, int partition, long now) {
@@ -150,7 +159,38 @@ final class ReplicaSelector {
             health.latency.getNanosAt(now),
             computeLatencyPenalty(now - Math.min(now, health.unansweredSince)))
         + health.lag.getNanosAt(now)
-        + health.lagByPartition.getOrDefault(partition, Observation.NONE).getNanosAt(now);
+        + getPartitionLagNanos(nodeId, partition, now);
+  }
+
+  /**
+   * Returns whether requests queue at a node for so long that a hedge there would gain little. One
+   * budget for all nodes would otherwise let the hedges of a busy key keep its nodes overloaded.
+   */
+  private boolean isBacklogged(int nodeId, long waitedNanos, long now) {
+    return context.pool().getEndpoint(nodeId).isSaturated(now)
+        && context.remoteClocks().getClock(nodeId).estimateRoundTripNanos(now)
+            > Math.min(sessionRoundTrips.getOverdueDelay(), waitedNanos / 4);
+  }
+
+  /** Returns the best of {@code candidates} for a hedge, which may be none. */
+  List<Integer> selectHedgeTargets(
+      List<Integer> candidates, int partition, long waitedNanos, long now) {
+    return selectHealthiest(
+        candidates.stream().filter(nodeId -> !isBacklogged(nodeId, waitedNanos, now)).toList(),
+        partition,
+        now);
+  }
+
+  boolean areAllSaturated(List<Integer> nodeIds, long now) {
+    return nodeIds.stream().allMatch(id -> context.pool().getEndpoint(id).isSaturated(now));
+  }
+
+  /** Returns the first of {@code nodeIds} that is not avoided for its load, or else the first. */
+  int selectLeastLoaded(List<Integer> nodeIds, long now) {
+    return nodeIds.stream()
+        .filter(id -> !isAvoidedForLoad(id, now))
+        .findFirst()
+        .orElse(nodeIds.get(0));
   }
 
   /** Returns the candidates with the lowest penalty. */
@@ -181,14 +221,25 @@ final class ReplicaSelector {
             (Integer nodeId) -> drawSheddingScore(getHealth(nodeId), readings.getSentAt(), now))
         .thenComparing(nodeId -> nodeId != preferredNodeId)
         .thenComparing(nodeId -> zone != null && !zone.equals(context.routing().findZone(nodeId)))
+        .thenComparing(nodeId -> isAvoidedForLoad(nodeId, now))
         // Small differences are ignored, so that clients do not all move to one node.
         .thenComparingLong(
             nodeId ->
                 Math.max(0, getHealth(nodeId).roundTrip.getValue(now))
                     / Math.max(LOAD_STEP_NANOS, sessionRoundTrips.getMedian() / 2))
         .thenComparingInt(nodeId -> -keyCountByNode.getOrDefault(nodeId, 0))
-        .thenComparing(nodeId -> !readings.hasRecentContact(nodeId))
+        .thenComparingLong(
+            nodeId -> Math.min(SECOND, readings.estimateGapNanos(nodeId)) / GAP_STEP_NANOS)
         .thenComparingLong(nodeId -> getHealth(nodeId).rank);
+  }
+
+  /**
+   * Each client has its own threshold for each node, so the share of the clients that avoid a node
+   * grows with its load, and they do not all move at once.
+   */
+  private boolean isAvoidedForLoad(int nodeId, long now) {
+    return context.pool().getEndpoint(nodeId).getLoadPercent(now)
+        > PACED_LOAD_PERCENT + Math.floorMod(getHealth(nodeId).rank, 100 - PACED_LOAD_PERCENT);
   }
 
   /** Returns a pseudorandom fraction of the node's shedding level, in steps. */
@@ -210,10 +261,6 @@ final class ReplicaSelector {
         && health.sheddingLevel.getValue(now) > SHEDDING_STEP;
   }
 
-  boolean isShedding(int nodeId, long now) {
-    return getHealth(nodeId).sheddingLevel.getValue(now) > MAX_SHEDDING_LEVEL / 2;
-  }
-
   /** Records the round trip of a key's first answer. Slower answers say nothing about the norm. */
   void recordRoundTrip(boolean isLatest, long nanos) {
     (isLatest ? latestRoundTrips : sessionRoundTrips).addSample(nanos);
@@ -227,7 +274,8 @@ final class ReplicaSelector {
     if (nanos > sessionRoundTrips.getOverdueDelay()
         && !tryRecordShedRead(nodeId, sentAt, now)
         && penalty >= health.latency.getNanosAt(now)) {
-      health.latency = new Observation(penalty, now + LATENCY_LIFETIME_NANOS);
+      // After a short stall, clients return soon. The node's peers could not take all its reads.
+      health.latency = new Observation(penalty, now + Math.min(LATENCY_LIFETIME_NANOS, 4 * nanos));
     }
   }
 
@@ -255,12 +303,13 @@ final class ReplicaSelector {
 
   void recordBound(int nodeId, int partition, long boundNanos, long now) {
     NodeHealth health = getHealth(nodeId);
-    if (boundNanos > LAG_THRESHOLD_NANOS) {
+    long thresholdNanos = context.remoteClocks().getLagThresholdNanos();
+    if (boundNanos > thresholdNanos) {
       long penalty = Math.min(boundNanos, FAILURE_PENALTY_NANOS);
       health.lagByPartition.put(
           partition, new Observation(penalty, now + REPLICA_LAG_LIFETIME_NANOS));
       // The cause is often the whole node, so its other partitions get a small, short penalty.
-      health.lag = new Observation(LAG_THRESHOLD_NANOS / 4, now + NODE_LAG_LIFETIME_NANOS);
+      health.lag = new Observation(thresholdNanos / 4, now + NODE_LAG_LIFETIME_NANOS);
     } else {
       health.lagByPartition.remove(partition);
     }

@@ -6,13 +6,13 @@ import java.util.Arrays;
 
 /**
  * The distribution of the recent round trips that answered a key first. A hedge that wins replaces
- * a slow sample with a fast one, so the delay stays short while hedges help, and otherwise only 3%
+ * a slow sample with a fast one, so the delay stays short while hedges help, and otherwise only 1%
  * of the keys are hedged. See journal/hedge-budget.md.
  */
 final class RoundTrips {
   private static final int SAMPLE_COUNT = 1024;
   private static final int UPDATE_INTERVAL = 256;
-  private static final int HEDGE_PERCENTILE = 97;
+  private static final int HEDGE_PERCENTILE = 99;
   private static final long MIN_HEDGE_DELAY_NANOS = 3 * MILLISECOND;
   private static final long STALL_MARGIN_NANOS = 25 * MILLISECOND;
 
@@ -55,7 +55,7 @@ final class RoundTrips {
     return Math.max(MIN_HEDGE_DELAY_NANOS, medianNanos + shortenByStalls(delay - medianNanos));
   }
 
-  /** Returns the wait after which a read may use the reserve of the {@link HedgeBudget}. */
+  /** Returns the wait after which a read may use the reserve of the {@link AttemptBudget}. */
   long getOverdueDelay() {
     return shortenByStalls(medianNanos) + PendingRead.OVERDUE_DELAY_NANOS;
   }

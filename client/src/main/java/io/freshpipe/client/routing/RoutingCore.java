@@ -119,6 +119,7 @@ public final class RoutingCore {
             new DeliveredAnswers(),
             new DeliveryOrder(),
             new RemoteClocks(scheduler, pool),
+            new AttemptBudget(),
             new OffsetChecker(scheduler, pool, routing));
     encoder = new EventEncoder(routing::findTable, routing::getClusterTimeMillis);
     liveWrites = new WriteRouter(context, WriteRouter.LIVE, encoder, config.maxLinger());

@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 /** Many routing cores, and fake nodes that each lead 20 partitions, in virtual time. */
 final class LargeFakeCluster {
   private static final long TRANSIT_NANOS = MILLISECOND / 2;
+  private static final long LOAD_WINDOW_NANOS = 500 * MILLISECOND;
   private static final long COMMIT_NANOS = 12 * MILLISECOND;
 
   final int[] writeFrameCounts;
@@ -39,6 +40,8 @@ final class LargeFakeCluster {
   IntToLongFunction responseDelayNanos = nodeId -> 0;
   // By node id, the age of the proof in an answer.
   IntToLongFunction proofAgeNanos = nodeId -> 10 * MILLISECOND;
+  // The time that a node needs for each frame. Frames queue for it, and answers report its load.
+  long frameCostNanos;
   int silentNodeId = NodeAddress.NO_NODE;
   // Whether the first node that relays a write reaches no leader.
   boolean cutsOffFirstRelay;
@@ -48,7 +51,25 @@ final class LargeFakeCluster {
   private final TreeMap<Long, List<Runnable>> tasks = new TreeMap<>();
   private final Map<Integer, Client> forwardersByNode = new HashMap<>();
   private final SplittableRandom random = new SplittableRandom(1);
+  private final Loop[] loops;
   private int firstRelayId = NodeAddress.NO_NODE;
+
+  /** A node's event loop, which serves one frame at a time. */
+  private final class Loop {
+    private long busyUntil;
+    private long sampledAt;
+    private double load;
+
+    /** Returns the delay until work of {@code costNanos} that arrives now is done. */
+    long addWork(long costNanos) {
+      load =
+          load * Math.exp((double) (sampledAt - now) / LOAD_WINDOW_NANOS)
+              + (double) costNanos / LOAD_WINDOW_NANOS;
+      sampledAt = now;
+      busyUntil = Math.max(busyUntil, now) + costNanos;
+      return busyUntil - now;
+    }
+  }
 
   final class Client implements ClientTransport {
     final RoutingCore core =
@@ -89,7 +110,9 @@ final class LargeFakeCluster {
     public void send(long connectionId, byte[] payload) {
       Connection connection = connections.get(connectionId);
       if (connection.nodeId != silentNodeId) {
-        scheduleTask(TRANSIT_NANOS, () -> connection.serveFrame(payload));
+        Loop loop = loops[connection.nodeId];
+        scheduleTask(
+            TRANSIT_NANOS + loop.addWork(frameCostNanos), () -> connection.serveFrame(payload));
       }
     }
 
@@ -164,6 +187,7 @@ final class LargeFakeCluster {
   LargeFakeCluster(int nodeCount) {
     writeFrameCounts = new int[nodeCount + 1];
     readCounts = new int[nodeCount + 1];
+    loops = IntStream.rangeClosed(0, nodeCount).mapToObj(id -> new Loop()).toArray(Loop[]::new);
     clockRequestCounts = new int[nodeCount + 1];
     table =
         new RoutingTable(
@@ -188,6 +212,11 @@ final class LargeFakeCluster {
 
   void startForwarder(int nodeId) {
     forwardersByNode.put(nodeId, addClient());
+  }
+
+  /** Keeps a node from serving frames, as other work or a stall of its machine does. */
+  void occupyNode(int nodeId, long nanos) {
+    loops[nodeId].addWork(nanos);
   }
 
   int getLeaderId(int partition) {
@@ -242,6 +271,7 @@ final class LargeFakeCluster {
         ViewFingerprint.NONE,
         new ClockBaselines(reading, proofNanos, peers),
         HistoryId.INITIAL,
-        List.of());
+        List.of(),
+        (int) Math.min(100, 100 * loops[nodeId].load));
   }
 }

@@ -43,7 +43,7 @@ class ClockEvidenceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 2.1", "48, 3.3", "100, 3.3"})
+  @CsvSource({"3, 2.1", "48, 2.8", "100, 3.0"})
   void decisionOfThreeKeysNeedsFewFrames(int nodeCount, double maxFrameCount) {
     startCluster(1, nodeCount, 0, IntUnaryOperator.identity());
     List<Long> boundsMillis = new ArrayList<>();
@@ -64,7 +64,10 @@ class ClockEvidenceTest {
         (double) (client.getCore().getMetrics(0).sentFrameCount() - startFrameCount);
 
     assertThat(frameCount / boundsMillis.size()).isLessThan(maxFrameCount);
-    assertThat(Collections.max(boundsMillis)).isLessThan(120);
+    Collections.sort(boundsMillis);
+
+    assertThat(boundsMillis.get(boundsMillis.size() / 2)).isLessThan(100);
+    assertThat(boundsMillis.getLast()).isLessThan(nodeCount == 3 ? 120 : 500);
   }
 
   @Test

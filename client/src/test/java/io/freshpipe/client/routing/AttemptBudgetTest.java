@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class HedgeBudgetTest {
+class AttemptBudgetTest {
   private static final int KEY_COUNT = 10;
   private static final int BURST_COUNT = 2000;
 

@@ -1,0 +1,27 @@
+package io.freshpipe.client.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Twelve nodes and 80 clients, each of which sends a node only 22 reads a second. */
+class ManyClientsTest {
+  private final ManyClientsModel model = new ManyClientsModel(12);
+
+  @BeforeEach
+  void openConnections() {
+    model.runLoad(1500);
+    model.stallShare = 0.03;
+  }
+
+  @Test
+  void stallsOfBusyNodesMakeNoDecisionLateAndCostFewFrames() {
+    model.cluster.frameCostNanos = 250_000;
+    ManyClientsModel.Outcome outcome = model.runLoad(8000);
+
+    assertThat(outcome.lateShare()).isLessThan(0.001);
+    assertThat(outcome.frameCount()).isLessThan(3);
+    assertThat(outcome.p999AgeMillis()).isLessThan(500);
+  }
+}
