@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Packs the batches of one class of writes into frames. A node gets at most one frame in each
  * linger. The frames that are due leave in one round, so that they share a wake-up.
  *
- * <p>A loaded node gets its frame just before its next {@link AppendRound}. An earlier batch would
- * only wait there, and the partition's later records would then miss that round.
+ * <p>A loaded node sets the linger: it gets one frame just before each {@link AppendRound}, unless
+ * those are further apart than {@code maxLinger}.
  */
 final class NodeQueues {
   // A longer linger is divided into rounds, so that a write to an idle node does not wait for it.
@@ -24,6 +24,7 @@ final class NodeQueues {
 
   // Holds a busy client near 1,000 frames a second, until the linger reaches its limit.
   private static final long LINGER_PER_NODE_NANOS = MILLISECOND;
+  private static final long MAX_UNPACED_LINGER_NANOS = 20 * MILLISECOND;
 
   // A smaller cluster has few producers, so each may send more frames (journal/live-path.md).
   private static final int FULL_LINGER_NODE_COUNT = 10;
@@ -38,7 +39,9 @@ final class NodeQueues {
 
   // Covers a late timer, and the variation of a frame's transit.
   private static final long APPEND_MARGIN_NANOS = 1_500_000;
+  private static final int MARGINS_PER_APPEND_INTERVAL = 12;
   private static final long APPEND_ROUND_EXPIRY_NANOS = 100 * MILLISECOND;
+  private static final int APPEND_ROUND_EXPIRY_COUNT = 3;
 
   private final CoreContext context;
   private final int targetNodeBytes;
@@ -100,13 +103,20 @@ final class NodeQueues {
 
     /** Takes the acknowledgment's {@code round} for a batch that was sent at {@code sentAt}. */
     void recordAppendRound(long sentAt, @Nullable AppendRound round) {
-      if (round != null
-          && round.intervalNanos() >= computeMinLingerNanos()
-          && round.intervalNanos() <= maxLingerNanos) {
-        appendOrigin = sentAt + round.waitNanos() - APPEND_MARGIN_NANOS;
-        appendIntervalNanos = round.intervalNanos();
-        appendRoundExpiresAt = sentAt + APPEND_ROUND_EXPIRY_NANOS;
+      if (round == null || round.intervalNanos() < computeMinLingerNanos() || maxLingerNanos == 0) {
+        return;
       }
+      // A whole fraction of the interval keeps one frame just before each round.
+      long divisor = (round.intervalNanos() + maxLingerNanos - 1) / maxLingerNanos;
+      appendIntervalNanos = Math.max(1, round.intervalNanos() / Math.max(1, divisor));
+      long marginNanos =
+          Math.max(APPEND_MARGIN_NANOS, appendIntervalNanos / MARGINS_PER_APPEND_INTERVAL);
+      appendOrigin = sentAt + round.waitNanos() - marginNanos;
+      appendRoundExpiresAt =
+          sentAt
+              + Math.max(
+                  APPEND_ROUND_EXPIRY_NANOS,
+                  APPEND_ROUND_EXPIRY_COUNT * (long) round.intervalNanos());
     }
 
     private boolean hasAppendRounds() {
@@ -138,10 +148,11 @@ final class NodeQueues {
 
     private long computeDueTime() {
       if (hasAppendRounds()) {
-        return computeAlignedTime(readySince);
+        return Math.min(computeAlignedTime(readySince), readySince + maxLingerNanos);
       }
       boolean awaitsAnswer = isFrameUnanswered && lingerNanos >= MIN_SELF_CLOCKED_LINGER_NANOS;
-      return lastFlushedAt + (awaitsAnswer ? UNANSWERED_LINGER_FACTOR : 1) * lingerNanos;
+      return lastFlushedAt
+          + Math.min(maxLingerNanos, (awaitsAnswer ? UNANSWERED_LINGER_FACTOR : 1) * lingerNanos);
     }
 
     private void flush(long now) {
@@ -209,14 +220,19 @@ final class NodeQueues {
         return;
       }
     }
-    nextRoundAt = firstDueTime == Long.MAX_VALUE ? nextRoundAt : firstDueTime;
+    if (firstDueTime != Long.MAX_VALUE) {
+      nextRoundAt =
+          Math.min(firstDueTime, now + Math.min(maxLingerNanos, MAX_UNPACED_LINGER_NANOS));
+    }
   }
 
   private long computeMinLingerNanos() {
     long nodeCount = context.routing().getTable().nodes().size();
-    return LINGER_PER_NODE_NANOS
-        * Math.min(nodeCount, FULL_LINGER_NODE_COUNT)
-        / FULL_LINGER_NODE_COUNT
-        * nodeCount;
+    return Math.min(
+        MAX_UNPACED_LINGER_NANOS,
+        LINGER_PER_NODE_NANOS
+            * Math.min(nodeCount, FULL_LINGER_NODE_COUNT)
+            / FULL_LINGER_NODE_COUNT
+            * nodeCount);
   }
 }

@@ -22,7 +22,7 @@ public record RoutingConfig(
     int preferredNodeId,
     @Nullable String zone,
     IntPredicate blockedNodes) {
-  public static final Duration DEFAULT_MAX_LINGER = Duration.ofMillis(20);
+  public static final Duration DEFAULT_MAX_LINGER = Duration.ofMillis(100);
 
   public RoutingConfig {
     bootstrapAddresses = List.copyOf(bootstrapAddresses);

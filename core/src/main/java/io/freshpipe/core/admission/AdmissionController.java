@@ -78,8 +78,18 @@ public final class AdmissionController {
     trafficExpiryNanos = updatedNanos + TRAFFIC_TIMEOUT_NANOS;
   }
 
-  /** Takes one sample of the live path. Called at each tick. */
+  /** Takes one sample of a live path that is not paced. */
   public void updateAllowance(Sample sample, long nowNanos) {
+    updateAllowance(sample, 0, nowNanos);
+  }
+
+  /**
+   * Takes one sample of the live path. Called at each tick.
+   *
+   * @param pacingAgeNanos the age that pacing gives a watermark. It takes slack, but does not count
+   *     against the operating target
+   */
+  public void updateAllowance(Sample sample, long pacingAgeNanos, long nowNanos) {
     double elapsedSeconds = Math.max(1, nowNanos - updatedNanos) / 1e9;
     updatedNanos = nowNanos;
     boolean hasTraffic = nowNanos < trafficExpiryNanos;
@@ -105,11 +115,12 @@ public final class AdmissionController {
       byteLimit.resetToMinimum();
       allowance = Allowance.NONE;
     } else {
-      updateLimits(sample, diskNanos, divisor, stepSeconds);
+      long ageNanos = Math.max(0, sample.worstAgeNanos() - pacingAgeNanos) / divisor;
+      updateLimits(sample, ageNanos, diskNanos, divisor, stepSeconds);
       double maxWorkers =
           hasTraffic ? Math.max(spareCpus, WorkQueue.GUARANTEED_WORKERS) : workerCount;
       allowance =
-          isStalled(sample, divisor)
+          isStalled(sample, ageNanos, divisor)
               ? new Allowance(MIN_WORKERS, MIN_BYTES_PER_SECOND)
               : new Allowance(Math.min(maxWorkers, workerLimit.getRate()), byteLimit.getRate());
     }
@@ -153,17 +164,16 @@ public final class AdmissionController {
     }
   }
 
-  private boolean isStalled(Sample sample, int divisor) {
-    long ageNanos = sample.worstAgeNanos() / divisor;
+  private boolean isStalled(Sample sample, long ageNanos, int divisor) {
     return sample.backlogNanos() / divisor > STALL_BACKLOG_NANOS
         || ageNanos > watermarkAge.computeTargetNanos() + STALL_EXCESS_AGE_NANOS;
   }
 
-  private void updateLimits(Sample sample, long diskNanos, int divisor, double seconds) {
+  private void updateLimits(Sample sample, long ageNanos, long diskNanos, int divisor, double seconds) {
     boolean isIdle = workerLimit.isIdle() && byteLimit.isIdle();
     double agePressure =
         Math.max(
-            watermarkAge.addSample(sample.worstAgeNanos() / divisor, seconds, isIdle),
+            watermarkAge.addSample(ageNanos, seconds, isIdle),
             backlog.addSample(sample.backlogNanos() / divisor, seconds, isIdle));
     double readPressure =
         readDelay.addSample(sample.loopDelayNanos() / divisor, seconds, workerLimit.isIdle());

@@ -35,7 +35,7 @@ final class CyclePacer {
     return tickDeadlineNanos;
   }
 
-  Tick startTick(int awakeCount, int replicaCount, long nowNanos) {
+  Tick startTick(int awakeCount, int replicaCount, FlushPacer flushes, long nowNanos) {
     long latenessNanos = nowNanos - tickDeadlineNanos;
     long minNanos =
         nowNanos - lastActivityNanos > IDLE_TIMEOUT_NANOS
@@ -44,6 +44,12 @@ final class CyclePacer {
             : MIN_TICK_NANOS;
     long intervalNanos = Math.clamp(awakeCount * TICK_NANOS_PER_REPLICA, minNanos, MAX_TICK_NANOS);
     tickDeadlineNanos = nowNanos + intervalNanos;
-    return new Tick(intervalNanos, latenessNanos);
+    long flushIntervalNanos = flushes.getRegularIntervalNanos();
+    if (flushIntervalNanos > MIN_TICK_NANOS / 2) {
+      // Ticks lie midway between flushes, so that each flush has their heartbeats.
+      long earliestNanos = Math.max(nowNanos, tickDeadlineNanos - flushIntervalNanos);
+      tickDeadlineNanos = flushes.findRegularFlushNanos(earliestNanos) + flushIntervalNanos / 2;
+    }
+    return new Tick(tickDeadlineNanos - nowNanos, latenessNanos);
   }
 }

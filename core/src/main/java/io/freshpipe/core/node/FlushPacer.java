@@ -4,94 +4,143 @@ import io.freshpipe.protocol.message.AppendRound;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a shard flushes (journal/cost-of-a-flush.md).
+ * Decides when a shard flushes, by its {@link PacingInterval}.
  *
  * <p>A flush writes one WAL batch, waits briefly for its sync, and then sends one frame to each
  * peer. A frame thus reports as durable the entries that it carries or answers, and a commit takes
  * one flush on the leader and one on a follower (journal/hundred-machines.md).
  *
- * <p>Regular flushes set the watermarks' age. A staged write is not yet accepted, so it holds back
- * no watermark, and under load waits for the next <i>round</i>. All nodes start those at the same
- * cluster time, so that one more flush answers all leaders (journal/append-rounds.md). A decision's
- * write gets an <i>urgent</i> flush.
+ * <p>A paced shard has three <i>regular</i> flushes in each interval, at the same cluster times as
+ * its peers. Producers aim their frames at one of them, the <i>round</i>. The next flush answers
+ * the other leaders, and the third renews the watermarks. A write that misses the round is appended
+ * in the next regular flush. A decision's write gets an <i>urgent</i> flush between them.
  */
 final class FlushPacer {
-  private static final long MILLISECOND = 1_000_000;
+  static final int FLUSHES_PER_INTERVAL = 3;
 
-  // A message costs far more than an event, so the interval after a flush grows with its frames.
+  private static final long MILLISECOND = 1_000_000;
+  private static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  // A message costs far more than an event, so the time after a flush grows with its frames.
   private static final long MAX_FRAME_INTERVAL_NANOS = 1_250_000;
 
   // A node of a small cluster has few peers and clients, so it can afford more flushes.
   private static final long FRAME_INTERVAL_NANOS_PER_OTHER_NODE = 200_000;
-  private static final long MAX_FLUSH_INTERVAL_NANOS = 10 * MILLISECOND;
 
-  // A flush costs about 0.5 ms of CPU time. A lightly loaded node spends that on latency. Between
-  // these live records a second, its intervals rise to the loaded ones.
-  private static final long LIGHT_RECORD_RATE = 10_000;
-  private static final long LOADED_RECORD_RATE = 20_000;
-  private static final long LOADED_REGULAR_INTERVAL_NANOS = 5 * MILLISECOND;
-  private static final long LOADED_URGENT_INTERVAL_NANOS = 2 * MILLISECOND;
+  /** A decision waits for two urgent flushes in turn, within its 100 ms. */
+  private static final long MAX_URGENT_INTERVAL_NANOS = 10 * MILLISECOND;
 
-  // Each is a multiple of the shorter ones, so that nodes with different loads share rounds.
-  private static final int LONG_ROUND_NANOS = 12_000_000;
-  private static final int SHORT_ROUND_NANOS = LONG_ROUND_NANOS / 2;
-  private static final long LONG_ROUND_RECORD_RATE = 18_000;
-  private static final long SHORT_ROUND_RECORD_RATE = 14_000;
-
-  /** After this part of a round, the other leaders have synced and sent their entries. */
-  private static final long REPLY_DELAY_NANOS = 3 * MILLISECOND;
-
+  private static final long MAX_UNPACED_INTERVAL_NANOS = 2 * MILLISECOND;
   private static final long MAX_SYNC_WAIT_NANOS = 4 * MILLISECOND;
 
-  private long frameIntervalNanos = MAX_FRAME_INTERVAL_NANOS;
-  private long clusterOffsetNanos;
-  // 0 if every flush appends.
-  private int roundNanos;
-  private long appendAllowedNanos;
-  private long regularAllowedNanos;
-  private long urgentAllowedNanos;
-  private long flushStartNanos;
-  private boolean hasUrgentWork;
+  /** Longer rounds start at three different times, by node, which divides the producers' bursts. */
+  private static final long MAX_COMMON_ROUND_NANOS = 24 * MILLISECOND;
 
-  // The running flush.
+  private final int nodeId;
+  private long frameIntervalNanos = MAX_FRAME_INTERVAL_NANOS;
+  private long intervalNanos;
+  private long clusterOffsetMillis;
+
+  // The regular flush for the work that waits.
+  private long regularDeadlineNanos = NO_DEADLINE;
+  private boolean hasUrgentWork;
+  private boolean hasUnpacedWork;
+
+  // The running or last flush.
   private boolean isFlushing;
-  private boolean appendsAllWrites;
+  private long flushStartNanos;
   private boolean isUrgent;
+
+  // The earliest start of the next flush, and of the next urgent one.
+  private long allowedNanos;
+  private long urgentAllowedNanos;
+
+  FlushPacer(int nodeId) {
+    this.nodeId = nodeId;
+  }
 
   void setNodeCount(int nodeCount) {
     frameIntervalNanos =
         Math.min(MAX_FRAME_INTERVAL_NANOS, (nodeCount - 1) * FRAME_INTERVAL_NANOS_PER_OTHER_NODE);
   }
 
-  /** Takes cluster time minus the monotonic time. */
-  void setClusterOffsetMillis(long offsetMillis) {
-    clusterOffsetNanos = Math.floorMod(offsetMillis, LONG_ROUND_NANOS / MILLISECOND) * MILLISECOND;
+  /** {@code clusterOffsetMillis} is cluster time minus the monotonic time. */
+  void setInterval(long intervalNanos, long clusterOffsetMillis) {
+    this.intervalNanos = intervalNanos;
+    this.clusterOffsetMillis = clusterOffsetMillis;
   }
 
-  /** Returns the first round after {@code nanos}, or null if every flush appends. */
+  /** Returns the time between two regular flushes, or 0 if the shard is not paced. */
+  long getRegularIntervalNanos() {
+    return intervalNanos / FLUSHES_PER_INTERVAL;
+  }
+
+  /** Returns the first regular flush after {@code nanos}, or that if the shard is not paced. */
+  long findRegularFlushNanos(long nanos) {
+    return intervalNanos == 0 ? nanos : nanos + computeWaitNanos(nanos, getRegularIntervalNanos());
+  }
+
+  /** Returns the first round after {@code nanos}, or null if the shard is not paced. */
   @Nullable AppendRound findAppendRound(long nanos) {
-    return roundNanos == 0
-        ? null
-        : new AppendRound(
-            roundNanos - Math.floorMod(nanos + clusterOffsetNanos, roundNanos), roundNanos);
+    if (intervalNanos == 0) {
+      return null;
+    }
+    long phaseNanos = intervalNanos > MAX_COMMON_ROUND_NANOS ? nodeId * getRegularIntervalNanos() : 0;
+    return new AppendRound(
+        (int) computeWaitNanos(nanos + phaseNanos, intervalNanos), (int) intervalNanos);
   }
 
+  /** Asks for a flush within a sixth of the interval, for a decision's write. */
   void requestUrgentFlush() {
     hasUrgentWork = true;
   }
 
-  boolean canStartFlush(long nowNanos) {
-    return !isFlushing && nowNanos >= getStartDeadlineNanos();
+  /** Asks for a flush within 2 ms whatever the interval, for an election or a waiting read. */
+  void requestUnpacedFlush() {
+    hasUnpacedWork = true;
   }
 
-  /** Returns whether the flush appends all staged writes. */
+  /**
+   * Returns when the running flush must send its frames, or else when the next one starts, or
+   * {@link Long#MAX_VALUE} if none is needed.
+   */
+  long updateDeadline(boolean hasUnflushedWork, long nowNanos) {
+    if (isFlushing) {
+      return flushStartNanos + MAX_SYNC_WAIT_NANOS;
+    }
+    if (!hasUnflushedWork) {
+      regularDeadlineNanos = NO_DEADLINE;
+      return NO_DEADLINE;
+    }
+    if (regularDeadlineNanos == NO_DEADLINE) {
+      regularDeadlineNanos = findRegularFlushNanos(nowNanos);
+    }
+    long deadlineNanos = Math.max(allowedNanos, regularDeadlineNanos);
+    if (hasUrgentWork) {
+      deadlineNanos = Math.min(deadlineNanos, urgentAllowedNanos);
+    }
+    if (hasUnpacedWork) {
+      deadlineNanos =
+          Math.min(
+              deadlineNanos, Math.min(allowedNanos, flushStartNanos + MAX_UNPACED_INTERVAL_NANOS));
+    }
+    return deadlineNanos;
+  }
+
+  boolean isFlushing() {
+    return isFlushing;
+  }
+
+  /** Returns whether the flush is a regular one, which appends all staged writes. */
   boolean startFlush(long nowNanos) {
     flushStartNanos = nowNanos;
     isFlushing = true;
-    appendsAllWrites = nowNanos >= appendAllowedNanos;
     isUrgent = hasUrgentWork;
     hasUrgentWork = false;
-    return appendsAllWrites;
+    hasUnpacedWork = false;
+    boolean isRegular = nowNanos >= regularDeadlineNanos;
+    regularDeadlineNanos = isRegular ? NO_DEADLINE : regularDeadlineNanos;
+    return isRegular;
   }
 
   /**
@@ -105,63 +154,24 @@ final class FlushPacer {
         && (pendingBatchCount != 1 || nowNanos - flushStartNanos >= MAX_SYNC_WAIT_NANOS);
   }
 
-  void finishFlush(int frameCount, long nodeRecordsPerSecond) {
-    double load =
-        Math.min(
-            1,
-            (double) (nodeRecordsPerSecond - LIGHT_RECORD_RATE)
-                / (LOADED_RECORD_RATE - LIGHT_RECORD_RATE));
-    long minNanos = computeFrameIntervalNanos(frameCount);
-    regularAllowedNanos =
-        flushStartNanos + Math.max(minNanos, (long) (load * LOADED_REGULAR_INTERVAL_NANOS));
-    roundNanos = selectRoundNanos(nodeRecordsPerSecond);
-    AppendRound round = findAppendRound(flushStartNanos);
-    if (appendsAllWrites) {
-      appendAllowedNanos = flushStartNanos + (round == null ? 0 : round.waitNanos());
-    }
-    // Urgent flushes are frequent, and a node with many peers cannot afford two in each round.
-    if (round != null && !isUrgent && 2 * minNanos <= roundNanos) {
-      alignNextFlush(minNanos);
-    }
-    if (isUrgent) {
-      urgentAllowedNanos =
-          flushStartNanos + Math.max(minNanos, (long) (load * LOADED_URGENT_INTERVAL_NANOS));
-    }
+  void finishFlush(int frameCount) {
+    allowedNanos =
+        flushStartNanos
+            + Math.max(
+                computeFrameIntervalNanos(frameCount),
+                Math.min(getRegularIntervalNanos() / 2, MAX_URGENT_INTERVAL_NANOS));
+    urgentAllowedNanos = isUrgent ? allowedNanos : urgentAllowedNanos;
     isFlushing = false;
   }
 
-  /** Returns {@link Long#MAX_VALUE} if no flush is needed. */
-  long getDeadlineNanos(boolean hasUnflushedWork) {
-    if (isFlushing) {
-      return flushStartNanos + MAX_SYNC_WAIT_NANOS;
-    }
-    return hasUnflushedWork ? getStartDeadlineNanos() : Long.MAX_VALUE;
+  /** Returns the least time from one round of {@code count} frames to the next. */
+  long computeFrameIntervalNanos(int count) {
+    return Math.min(MAX_URGENT_INTERVAL_NANOS, count * frameIntervalNanos);
   }
 
-  /** Returns the least time from one round of {@code frameCount} frames to the next. */
-  long computeFrameIntervalNanos(int frameCount) {
-    return Math.min(MAX_FLUSH_INTERVAL_NANOS, frameCount * frameIntervalNanos);
-  }
-
-  private static int selectRoundNanos(long recordsPerSecond) {
-    if (recordsPerSecond < SHORT_ROUND_RECORD_RATE) {
-      return 0;
-    }
-    return recordsPerSecond < LONG_ROUND_RECORD_RATE ? SHORT_ROUND_NANOS : LONG_ROUND_NANOS;
-  }
-
-  /** Moves the next regular flush to the replies of this round, or to the start of the next. */
-  private void alignNextFlush(long minIntervalNanos) {
-    long earliestNanos = flushStartNanos + minIntervalNanos;
-    if (appendsAllWrites) {
-      regularAllowedNanos = Math.max(earliestNanos, flushStartNanos + REPLY_DELAY_NANOS);
-    }
-    if (regularAllowedNanos + Math.max(MILLISECOND, minIntervalNanos) > appendAllowedNanos) {
-      regularAllowedNanos = Math.max(earliestNanos, appendAllowedNanos);
-    }
-  }
-
-  private long getStartDeadlineNanos() {
-    return hasUrgentWork ? urgentAllowedNanos : regularAllowedNanos;
+  /** Returns the time from {@code nanos} to the next multiple of a period in cluster time. */
+  private long computeWaitNanos(long nanos, long periodNanos) {
+    long offsetNanos = Math.floorMod(clusterOffsetMillis, periodNanos / MILLISECOND) * MILLISECOND;
+    return periodNanos - Math.floorMod(nanos + offsetNanos, periodNanos);
   }
 }

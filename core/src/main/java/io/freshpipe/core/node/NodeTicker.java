@@ -55,11 +55,11 @@ final class NodeTicker {
   }
 
   private void startTick(long nowNanos) {
-    context.getReplication().getLoopLoad().updateLoad(nowNanos);
+    context.getReplication().updatePacing(context.getLimits().getLiveRecordRate(nowNanos), nowNanos);
     ReplicaTimers timers = node.replicaSet().getTimers();
     CyclePacer.Tick tick =
         pacer.startTick(
-            timers.countAwakePartitions(), node.replicaSet().getReplicas().size(), nowNanos);
+            timers.countAwakePartitions(), node.replicaSet().getReplicas().size(), context.getReplication().getPacer(), nowNanos);
     context.getReplication().getHeartbeats().startTick(nowNanos, tick.latenessNanos());
     context
         .getReplication()
@@ -142,6 +142,7 @@ final class NodeTicker {
             watermarks.getWorstBacklogNanos(),
             tick.latenessNanos(),
             context.getReplication().getWal().getLatency().takeMaxNanos(nowNanos)),
+        context.getReplication().computePacingAgeNanos(nowNanos),
         nowNanos);
     scheduler.setAllowedWorkers(admission.getAllowedWorkers(), nowNanos);
     context.getLimits().setHasSlack(admission.getAllowedWorkers() > 0);

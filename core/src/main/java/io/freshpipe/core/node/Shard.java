@@ -154,6 +154,16 @@ public final class Shard {
     return context.getShardId();
   }
 
+  /** See {@link PacingInterval}. Any thread may call this. */
+  public long getPacingIntervalNanos() {
+    return context.getReplication().getPacingIntervalNanos();
+  }
+
+  /** Returns the share of time in which the loop is awake. Any thread may call this. */
+  public double getLoopLoad() {
+    return context.getReplication().getLoopLoad().getLoad();
+  }
+
   /**
    * Decodes a peer's frame, and returns the action that applies it in every shard that overlaps its
    * sender. A sender's frames must all arrive at one shard. Decoding changes no state, so the node
@@ -244,6 +254,10 @@ public final class Shard {
                 if (read.latest()) {
                   commitPoller.requestPoll(replica);
                 }
+                if (read.minOffset() > replica.getLog().getMark().getOffset()) {
+                  // A follower commits an entry when it has synced it.
+                  context.getReplication().requestUnpacedFlush();
+                }
               });
       case Request.Inspect inspect ->
           withReplica(
@@ -281,7 +295,7 @@ public final class Shard {
     }
     return Math.min(
         commitPoller.getDeadlineNanos(),
-        Math.min(pacer.getTickDeadlineNanos(), context.getReplication().getFlushDeadlineNanos()));
+        Math.min(pacer.getTickDeadlineNanos(), context.getReplication().updateFlushDeadline(nowNanos)));
   }
 
   /** Applies the cached metadata, once the WAL's groups are open. It blocks. */

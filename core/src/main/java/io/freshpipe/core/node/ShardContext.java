@@ -427,7 +427,7 @@ final class ShardContext implements PartitionHost, ServingHost {
     FlushPacer pacer = replication.getPacer();
     if (pacer.isSendDue(replication.getWal().getLatency().getPendingBatchCount(), nowNanos)) {
       replication.writeMessages();
-      pacer.finishFlush(network.sendFrames(createStamp()), limits.getNodeRecordRate(nowNanos));
+      pacer.finishFlush(network.sendFrames(createStamp()));
     }
   }
 }

@@ -38,7 +38,8 @@ final class ShardReplication implements RaftHost {
   private final Queue<Runnable> stagedAppends = new ArrayDeque<>();
   private final Queue<Runnable> urgentAppends = new ArrayDeque<>();
   private final Set<Integer> urgentPeerIds = new HashSet<>();
-  private final FlushPacer pacer = new FlushPacer();
+  private final FlushPacer pacer;
+  private final PacingInterval pacingInterval = new PacingInterval();
   private final LoopLoad loopLoad;
 
   ShardReplication(NodeServices services, NodeRuntime runtime, PeerNetwork network) {
@@ -46,6 +47,7 @@ final class ShardReplication implements RaftHost {
     this.runtime = runtime;
     heartbeats = new Heartbeats(runtime.transport()::isLosingPackets);
     this.network = network;
+    pacer = new FlushPacer(services.getNodeId());
     loopLoad = new LoopLoad(runtime.clock());
     wal = services.getWal().openWal(runtime.clock(), runtime.eventLoop());
     catchUpBudget = new CatchUpBudget(runtime.clock().getMonotonicNanos());
@@ -131,7 +133,7 @@ final class ShardReplication implements RaftHost {
 
   @Override
   public void requestUnpacedFlush() {
-    pacer.requestUrgentFlush();
+    pacer.requestUnpacedFlush();
   }
 
   @Override
@@ -161,8 +163,26 @@ final class ShardReplication implements RaftHost {
     return pacer;
   }
 
-  long getFlushDeadlineNanos() {
-    return pacer.getDeadlineNanos(hasUnflushedWork());
+  long getPacingIntervalNanos() {
+    return pacingInterval.getNanos();
+  }
+
+  /** Samples the loop's load, and adjusts the interval. Called at each tick. */
+  void updatePacing(long recordsPerSecond, long nowNanos) {
+    loopLoad.updateLoad(nowNanos);
+    pacingInterval.updateInterval(loopLoad.getLoad(), recordsPerSecond, nowNanos);
+    pacer.setInterval(pacingInterval.getNanos(), network.getClusterClock().getOffsetMillis());
+    heartbeats.setPacing(pacer.getRegularIntervalNanos(), loopLoad.getLoad());
+  }
+
+  /** Returns the age that a proof reaches because this shard or a peer is paced. */
+  long computePacingAgeNanos(long nowNanos) {
+    return FlushPacer.FLUSHES_PER_INTERVAL
+        * Math.max(pacer.getRegularIntervalNanos(), heartbeats.getMaxPeerIntervalNanos(nowNanos));
+  }
+
+  long updateFlushDeadline(long nowNanos) {
+    return pacer.updateDeadline(hasUnflushedWork(), nowNanos);
   }
 
   private boolean hasUnflushedWork() {
@@ -176,10 +196,9 @@ final class ShardReplication implements RaftHost {
 
   /** Appends the staged writes, and hands all new entries to the WAL as one batch. */
   void startDueFlush(long nowNanos) {
-    if (!pacer.canStartFlush(nowNanos) || !hasUnflushedWork()) {
+    if (pacer.isFlushing() || nowNanos < updateFlushDeadline(nowNanos)) {
       return;
     }
-    pacer.setClusterOffsetMillis(network.getClusterClock().getOffsetMillis());
     boolean appendsAllWrites = pacer.startFlush(nowNanos);
     if (appendsAllWrites) {
       runAppends(stagedAppends);

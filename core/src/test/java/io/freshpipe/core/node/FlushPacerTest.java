@@ -5,30 +5,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.protocol.message.AppendRound;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FlushPacerTest {
   private static final long MILLISECOND = 1_000_000;
-  private static final long LOADED_RATE = 30_000;
 
-  private final FlushPacer pacer = new FlushPacer();
+  private final FlushPacer pacer = new FlushPacer(1);
+  private long nowNanos;
 
   @Test
   void framesWaitForTheSyncOfTheirOwnBatch() {
     pacer.startFlush(0);
 
     assertThat(pacer.isSendDue(1, MILLISECOND)).isFalse();
-    assertThat(pacer.canStartFlush(MILLISECOND)).isFalse();
+    assertThat(pacer.isFlushing()).isTrue();
     assertThat(pacer.isSendDue(0, MILLISECOND)).isTrue();
-    pacer.finishFlush(2, 0);
+    pacer.finishFlush(2);
     assertThat(pacer.isSendDue(0, MILLISECOND)).isFalse();
   }
 
   @Test
   void framesDoNotWaitForASlowDisk() {
     pacer.startFlush(0);
-    long deadlineNanos = pacer.getDeadlineNanos(false);
+    long deadlineNanos = pacer.updateDeadline(false, 0);
 
     assertThat(deadlineNanos).isBetween(MILLISECOND, 5 * MILLISECOND);
     assertThat(pacer.isSendDue(1, deadlineNanos)).isTrue();
@@ -37,88 +37,117 @@ class FlushPacerTest {
 
   @Test
   void flushIntervalGrowsWithTheFrameCountUpToATick() {
-    assertThat(measureFlushInterval(0, 0)).isZero();
-    assertThat(measureFlushInterval(2, 0)).isPositive().isLessThan(measureFlushInterval(6, 0));
-    assertThat(measureFlushInterval(100, 0)).isLessThanOrEqualTo(10 * MILLISECOND);
-  }
-
-  @Test
-  void onlyAHighRecordRateLengthensTheFlushInterval() {
-    pacer.setNodeCount(3);
-
-    assertThat(measureFlushInterval(2, 9_000)).isEqualTo(measureFlushInterval(2, 0));
-    for (long rate : List.of(LOADED_RATE, 5_000_000L)) {
-      assertThat(LongStream.range(0, 6).map(_ -> measureFlushInterval(2, rate)).max())
-          .hasValue(5 * MILLISECOND);
-    }
+    assertThat(measureFlushInterval(0)).isZero();
+    assertThat(measureFlushInterval(2)).isPositive().isLessThan(measureFlushInterval(6));
+    assertThat(measureFlushInterval(100)).isLessThanOrEqualTo(10 * MILLISECOND);
   }
 
   @Test
   void onlyASmallClusterShortensTheFlushInterval() {
-    long defaultNanos = measureFlushInterval(2, 0);
+    long defaultNanos = measureFlushInterval(2);
     pacer.setNodeCount(8);
-    assertThat(measureFlushInterval(2, 0)).isEqualTo(defaultNanos);
+    assertThat(measureFlushInterval(2)).isEqualTo(defaultNanos);
     pacer.setNodeCount(3);
-    assertThat(measureFlushInterval(2, 0)).isPositive().isLessThan(MILLISECOND);
+    assertThat(measureFlushInterval(2)).isPositive().isLessThan(MILLISECOND);
   }
 
   @Test
-  void loadedNodeFlushesOneDecisionAtOnceAndBatchesTheNext() {
+  void pacedShardFlushesOneDecisionAtOnceAndBatchesTheNext() {
     pacer.setNodeCount(3);
-    measureFlushInterval(2, LOADED_RATE);
+    pacer.setInterval(12 * MILLISECOND, 0);
+    runFlush(2);
+    long regularNanos = nowNanos;
 
     pacer.requestUrgentFlush();
-    assertThat(pacer.canStartFlush(1)).isTrue();
-    pacer.startFlush(1);
-    pacer.finishFlush(2, LOADED_RATE);
+    assertThat(runFlush(2)).isFalse();
+    assertThat(nowNanos).isEqualTo(regularNanos);
 
     pacer.requestUrgentFlush();
-    assertThat(pacer.getDeadlineNanos(true)).isBetween(MILLISECOND, 3 * MILLISECOND);
+    runFlush(2);
+    assertThat(nowNanos).isEqualTo(regularNanos + 2 * MILLISECOND);
   }
 
   @Test
-  void loadedNodeAppendsAtMultiplesOfClusterTimeAndRepliesSoonAfter() {
-    pacer.setNodeCount(3);
-    pacer.setClusterOffsetMillis(1_200_000_000_005L);
-    List<Long> flushMillis = new ArrayList<>();
-    List<Long> appendMillis = new ArrayList<>();
+  void urgentFlushesStayWithinADecisionsDeadlineAndLetRegularOnesRun() {
+    pacer.setInterval(96 * MILLISECOND, 0);
+    int regularCount = 0;
 
-    for (int i = 0; i < 9; i++) {
-      long startNanos = pacer.getDeadlineNanos(true);
-      (pacer.startFlush(startNanos) ? appendMillis : flushMillis).add(startNanos / MILLISECOND);
-      pacer.finishFlush(2, LOADED_RATE);
+    for (int i = 0; i < 11; i++) {
+      pacer.requestUrgentFlush();
+      regularCount += runFlush(6) ? 1 : 0;
     }
 
-    assertThat(appendMillis).containsExactly(0L, 7L, 19L, 31L);
-    assertThat(flushMillis).containsExactly(3L, 10L, 15L, 22L, 27L);
+    assertThat(nowNanos).isEqualTo(100 * MILLISECOND);
+    assertThat(regularCount).isEqualTo(3);
+  }
+
+  @Test
+  void unpacedFlushStartsWithinTwoMilliseconds() {
+    pacer.setInterval(96 * MILLISECOND, 0);
+    runFlush(40);
+
+    pacer.requestUnpacedFlush();
+
+    assertThat(pacer.updateDeadline(true, nowNanos)).isEqualTo(nowNanos + 2 * MILLISECOND);
+  }
+
+  @Test
+  void pacedShardFlushesThreeTimesInEachIntervalOfClusterTime() {
+    pacer.setNodeCount(3);
+    pacer.setInterval(12 * MILLISECOND, 1_200_000_000_005L);
+    List<Long> flushMillis = new ArrayList<>();
+
+    for (int i = 0; i < 6; i++) {
+      assertThat(runFlush(2)).isTrue();
+      flushMillis.add(nowNanos / MILLISECOND);
+    }
+
+    assertThat(flushMillis).containsExactly(3L, 7L, 11L, 15L, 19L, 23L);
     assertThat(pacer.findAppendRound(17 * MILLISECOND))
         .isEqualTo(new AppendRound(2_000_000, 12_000_000));
   }
 
   @Test
-  void lightlyLoadedNodeAppendsInEveryFlush() {
+  void longRoundsOfConsecutiveNodesStartAtDifferentFlushes() {
+    assertThat(IntStream.rangeClosed(1, 3).mapToObj(FlushPacer::new))
+        .map(
+            each -> {
+              each.setInterval(96 * MILLISECOND, 0);
+              return each.findAppendRound(0).waitNanos() / MILLISECOND;
+            })
+        .containsExactlyInAnyOrder(32L, 64L, 96L);
+  }
+
+  @Test
+  void idleShardAppendsInEveryFlush() {
     for (int i = 0; i < 9; i++) {
-      assertThat(pacer.startFlush(pacer.getDeadlineNanos(true))).isTrue();
-      pacer.finishFlush(2, 9_000);
+      assertThat(runFlush(2)).isTrue();
     }
 
     assertThat(pacer.findAppendRound(0)).isNull();
   }
 
   @Test
-  void roundsKeepTheIntervalOfManyFrames() {
+  void pacedFlushesKeepTheIntervalOfManyFrames() {
+    pacer.setInterval(12 * MILLISECOND, 0);
     for (int frameCount = 1; frameCount < 10; frameCount++) {
       for (int i = 0; i < 9; i++) {
-        assertThat(measureFlushInterval(frameCount, LOADED_RATE))
+        assertThat(measureFlushInterval(frameCount))
             .isBetween(pacer.computeFrameIntervalNanos(frameCount), 10 * MILLISECOND);
       }
     }
   }
 
-  private long measureFlushInterval(int frameCount, long recordsPerSecond) {
-    long startNanos = pacer.getDeadlineNanos(true);
-    pacer.startFlush(startNanos);
-    pacer.finishFlush(frameCount, recordsPerSecond);
-    return pacer.getDeadlineNanos(true) - startNanos;
+  /** Advances to the next flush, and returns whether that is a regular one. */
+  private boolean runFlush(int frameCount) {
+    nowNanos = Math.max(nowNanos, pacer.updateDeadline(true, nowNanos));
+    boolean isRegular = pacer.startFlush(nowNanos);
+    pacer.finishFlush(frameCount);
+    return isRegular;
+  }
+
+  private long measureFlushInterval(int frameCount) {
+    runFlush(frameCount);
+    return pacer.updateDeadline(true, nowNanos) - nowNanos;
   }
 }

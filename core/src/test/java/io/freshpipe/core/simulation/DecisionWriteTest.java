@@ -446,6 +446,7 @@ class DecisionWriteTest {
   void aLoadedClusterCommitsADecisionSoonerThanAnOrdinaryWrite() {
     startCluster();
     startLoad(nodes.connectClient());
+    nodes.cluster.getMachines().forEach(each -> each.getProcess().getClock().setLoopLoad(0.55));
     nodes.timeline.runFor(2 * SECOND);
 
     long decisionMillis = 0;

@@ -128,6 +128,12 @@ enum Scenario {
     };
   }
 
+  /** Returns whether the nodes have changing pacing intervals, in two of eleven seeds. */
+  boolean variesLoopLoads(long seed) {
+    return (this == RANDOM_FAULTS || this == SINGLE_FAULT || this == OBJECT_STORE)
+        && seed % 11 >= 9;
+  }
+
   /** Returns null if the nodes have no object store. */
   ObjectStorage createObjectStorage(RandomGenerator random) {
     return this == OBJECT_STORE || this == SPLIT_WITH_OBJECT_STORE

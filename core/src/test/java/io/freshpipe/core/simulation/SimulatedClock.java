@@ -23,6 +23,10 @@ final class SimulatedClock implements NodeClock {
   private long addedNanos;
   private CpuQuota quota;
   private double cpuLoad;
+  private double loopLoad;
+  private long loopLoadStartNanos;
+  private long awakeNanos;
+  private long stepAwakeNanos;
 
   private record Suspension(long startNanos, long durationNanos) {}
 
@@ -57,6 +61,28 @@ final class SimulatedClock implements NodeClock {
   @Override
   public double getCpuLoad() {
     return quota == null ? cpuLoad : quota.getLoad();
+  }
+
+  /** All event loops of a process have the same load. */
+  @Override
+  public long getThreadAwakeNanos() {
+    return awakeNanos + (long) (loopLoad * (timeline.getNowNanos() - loopLoadStartNanos));
+  }
+
+  /** Sets the share of time in which the loops count as awake, apart from their steps. */
+  void setLoopLoad(double load) {
+    awakeNanos = getThreadAwakeNanos();
+    loopLoadStartNanos = timeline.getNowNanos();
+    loopLoad = load;
+  }
+
+  /** Makes each step of a loop count as this long awake. It takes no simulated time. */
+  void setStepAwakeNanos(long nanos) {
+    stepAwakeNanos = nanos;
+  }
+
+  void countLoopStep() {
+    awakeNanos += stepAwakeNanos;
   }
 
   /** Advances the monotonic clock at each reading, as if the code between two were slow. */

@@ -65,6 +65,7 @@ final class SimulatedLoop implements Executor {
                 .convertToTrueNanos(process.getNode().getShards().get(shard.index()).runDutyCycle())
             + 1000;
     cluster.getObserver().observeNode(process);
+    process.getClock().countLoopStep();
     process.chargeQuota(CpuQuota.LOOP_STEP_NANOS);
     if (dueNanos < timerDueNanos) {
       timerDueNanos = dueNanos;

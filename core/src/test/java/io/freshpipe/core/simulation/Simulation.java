@@ -87,8 +87,23 @@ final class Simulation {
             _ -> maxShardCount == 0 ? 0 : random.nextInt(maxShardCount + 1),
             scenario.createObjectStorage(random),
             null)) {
+      if (Boolean.getBoolean("pacing") || scenario.variesLoopLoads(seed)) {
+        varyLoopLoads(cluster, new SplittableRandom(~seed));
+      }
       return new Simulation(cluster, changesKeys, output).run(scenario);
     }
+  }
+
+  /** Gives each node another load every few seconds, and so another pacing interval. */
+  private static void varyLoopLoads(SimulatedCluster cluster, RandomGenerator random) {
+    for (SimulatedMachine machine : cluster.getMachines()) {
+      if (machine.getProcess() != null) {
+        machine.getProcess().getClock().setLoopLoad(Math.min(1, random.nextDouble(1.5)));
+      }
+    }
+    cluster
+        .getTimeline()
+        .schedule(random.nextLong(SECOND, 4 * SECOND), () -> varyLoopLoads(cluster, random));
   }
 
   private Summary run(Scenario scenario) {

@@ -11,13 +11,16 @@ import io.freshpipe.server.process.StallMonitor;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /** The event loop and the peer transport of each of a node's shards. */
@@ -25,14 +28,20 @@ public final class ShardLoops {
   /** The connections of this many shards cost as much CPU time as one of them. */
   private static final int SHARDS_PER_CLIENT_LOOP = 6;
 
+  private static final int POLLS_PER_PACING_INTERVAL = 24;
+
+  /** The longest time for which a request waits in its socket. */
+  private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
   private final NodeClock clock;
   private final List<NodeLoop> loops = new ArrayList<>();
   private final List<NettyPeerTransport> transports = new ArrayList<>();
+  private volatile List<Shard> shards = List.of();
 
   public ShardLoops(int shardCount, NodeClock clock, PeerDirectory peers) {
     this.clock = clock;
     for (ShardId shard : ShardId.listShards(shardCount)) {
-      loops.add(createLoop(getThreadName(shard)));
+      loops.add(createLoop(shard));
       transports.add(new NettyPeerTransport(loops.getLast(), peers, shard.index()));
     }
   }
@@ -53,6 +62,7 @@ public final class ShardLoops {
    * Starts the shards' duty cycles. {@code afterControlCycle} runs after each on the control loop.
    */
   public void startNode(Node node, Runnable afterControlCycle) {
+    shards = node.getShards();
     for (Shard shard : node.getShards()) {
       StallMonitor monitor = new StallMonitor(getThreadName(shard.getId()));
       getTransport(shard.getId()).startReceiving(shard::decodePeerFrame);
@@ -78,6 +88,31 @@ public final class ShardLoops {
             counter ->
                 counter.call((double) loops.stream().mapToLong(NodeLoop::getShedReadCount).sum()))
         .register(registry);
+    registerShardGauge(
+        registry,
+        "freshpipe_loop_load",
+        "The share of time in which a shard's event loop runs or waits for a CPU.",
+        Shard::getLoopLoad);
+    registerShardGauge(
+        registry,
+        "freshpipe_pacing_interval_seconds",
+        "The time over which a shard and its producers collect writes. It rises with the load.",
+        shard -> shard.getPacingIntervalNanos() / 1e9);
+  }
+
+  private void registerShardGauge(
+      PrometheusRegistry registry, String name, String help, ToDoubleFunction<Shard> value) {
+    GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .labelNames("shard")
+        .callback(
+            gauge ->
+                shards.forEach(
+                    shard ->
+                        gauge.call(
+                            value.applyAsDouble(shard), Integer.toString(shard.getId().index()))))
+        .register(registry);
   }
 
   public void bindPeerListener(InetSocketAddress address, FileServer fileServer)
@@ -94,7 +129,7 @@ public final class ShardLoops {
       return List.of(loops.getLast());
     }
     int count = Math.ceilDiv(loops.size() - 1, SHARDS_PER_CLIENT_LOOP);
-    EventLoopGroup group = Sockets.createEventLoops("connections", count);
+    EventLoopGroup group = Sockets.createEventLoops("connections", count, this::computeClientPollIntervalNanos);
     List<NodeLoop> clientLoops =
         Stream.generate(group::next)
             .limit(count)
@@ -132,9 +167,26 @@ public final class ShardLoops {
     return loops.size() <= 2;
   }
 
-  private NodeLoop createLoop(String threadName) {
-    return new NodeLoop(
-        Sockets.createEventLoops(threadName, 1).next(), clock, FatalErrors::haltProcess);
+  private NodeLoop createLoop(ShardId shard) {
+    EventLoopGroup group =
+        Sockets.createEventLoops(
+            getThreadName(shard), 1, () -> computePollIntervalNanos(shard.index()));
+    return new NodeLoop(group.next(), clock, FatalErrors::haltProcess);
+  }
+
+  /** With a separate loop for connections, a read waits for three polls, so each is shorter. */
+  private long computePollIntervalNanos(int shardIndex) {
+    long pacingNanos = shards.isEmpty() ? 0 : shards.get(shardIndex).getPacingIntervalNanos();
+    return Math.min(pacingNanos / POLLS_PER_PACING_INTERVAL, MAX_POLL_INTERVAL_NANOS)
+        / (hasOnePartitionLoop() ? 1 : 3);
+  }
+
+  private long computeClientPollIntervalNanos() {
+    long intervalNanos = 0;
+    for (int index = 1; index < loops.size(); index++) {
+      intervalNanos = Math.max(intervalNanos, computePollIntervalNanos(index));
+    }
+    return intervalNanos;
   }
 
   private static String getThreadName(ShardId shard) {

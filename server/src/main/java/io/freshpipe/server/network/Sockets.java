@@ -7,6 +7,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -20,16 +21,25 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Creates event loops and listeners, on epoll where it is available. */
 public final class Sockets {
   private Sockets() {}
 
   public static EventLoopGroup createEventLoops(String threadName, int threadCount) {
+    return createEventLoops(threadName, threadCount, () -> 0);
+  }
+
+  /** Creates loops that wake up at most once in each {@code pollIntervalNanos}. */
+  static EventLoopGroup createEventLoops(
+      String threadName, int threadCount, LongSupplier pollIntervalNanos) {
+    IoHandlerFactory factory =
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         new DefaultThreadFactory(threadName, true),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        executor -> new PacedIoHandler(factory.newHandler(executor), pollIntervalNanos));
   }
 
   /** Listens on {@code address}, and passes each accepted connection to {@code initializer}. */
