@@ -169,7 +169,8 @@ public final class AdmissionController {
         || ageNanos > watermarkAge.computeTargetNanos() + STALL_EXCESS_AGE_NANOS;
   }
 
-  private void updateLimits(Sample sample, long ageNanos, long diskNanos, int divisor, double seconds) {
+  private void updateLimits(
+      Sample sample, long ageNanos, long diskNanos, int divisor, double seconds) {
     boolean isIdle = workerLimit.isIdle() && byteLimit.isIdle();
     double agePressure =
         Math.max(

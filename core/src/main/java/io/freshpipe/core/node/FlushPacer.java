@@ -85,7 +85,8 @@ final class FlushPacer {
     if (intervalNanos == 0) {
       return null;
     }
-    long phaseNanos = intervalNanos > MAX_COMMON_ROUND_NANOS ? nodeId * getRegularIntervalNanos() : 0;
+    long phaseNanos =
+        intervalNanos > MAX_COMMON_ROUND_NANOS ? nodeId * getRegularIntervalNanos() : 0;
     return new AppendRound(
         (int) computeWaitNanos(nanos + phaseNanos, intervalNanos), (int) intervalNanos);
   }

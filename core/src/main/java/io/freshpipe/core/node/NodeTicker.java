@@ -55,11 +55,16 @@ final class NodeTicker {
   }
 
   private void startTick(long nowNanos) {
-    context.getReplication().updatePacing(context.getLimits().getLiveRecordRate(nowNanos), nowNanos);
+    context
+        .getReplication()
+        .updatePacing(context.getLimits().getLiveRecordRate(nowNanos), nowNanos);
     ReplicaTimers timers = node.replicaSet().getTimers();
     CyclePacer.Tick tick =
         pacer.startTick(
-            timers.countAwakePartitions(), node.replicaSet().getReplicas().size(), context.getReplication().getPacer(), nowNanos);
+            timers.countAwakePartitions(),
+            node.replicaSet().getReplicas().size(),
+            context.getReplication().getPacer(),
+            nowNanos);
     context.getReplication().getHeartbeats().startTick(nowNanos, tick.latenessNanos());
     context
         .getReplication()

@@ -295,7 +295,8 @@ public final class Shard {
     }
     return Math.min(
         commitPoller.getDeadlineNanos(),
-        Math.min(pacer.getTickDeadlineNanos(), context.getReplication().updateFlushDeadline(nowNanos)));
+        Math.min(
+            pacer.getTickDeadlineNanos(), context.getReplication().updateFlushDeadline(nowNanos)));
   }
 
   /** Applies the cached metadata, once the WAL's groups are open. It blocks. */

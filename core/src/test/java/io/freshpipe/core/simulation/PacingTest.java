@@ -5,12 +5,9 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.WriteOptions;
-import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -106,7 +103,9 @@ final class PacingTest {
     for (int i = 0; i < 40; i++) {
       test.writeEvents(client, "payments", List.of(createPayment()));
       boolean isLatest = i % 2 == 0;
-      assertThat(measureReadNanos(followerId, isLatest)).as("latest: " + isLatest).isLessThan(10 * MILLISECOND);
+      assertThat(measureReadNanos(followerId, isLatest))
+          .as("latest: " + isLatest)
+          .isLessThan(10 * MILLISECOND);
       test.timeline.runFor(7 * MILLISECOND);
     }
   }
@@ -137,10 +136,12 @@ final class PacingTest {
     double idleWorkers = test.cluster.findProcess(1).getNode().collectMetrics().allowedWorkers();
 
     listProcesses().forEach(process -> process.getClock().setLoopLoad(1));
-    IntStream.range(0, 6).forEach(_ -> writeForOneSecond());
 
-    assertThat(test.cluster.findProcess(1).getNode().collectMetrics().allowedWorkers())
-        .isGreaterThanOrEqualTo(0.9 * idleWorkers);
+    for (int i = 0; i < 6; i++) {
+      writeForOneSecond();
+      assertThat(test.cluster.findProcess(1).getNode().collectMetrics().allowedWorkers())
+          .isGreaterThanOrEqualTo(0.9 * idleWorkers);
+    }
   }
 
   private void startCluster(int nodeCount, int partitionCount) {
@@ -162,11 +163,17 @@ final class PacingTest {
   }
 
   private long getIntervalNanos(int nodeId) {
-    return test.cluster.findProcess(nodeId).getNode().getShards().getLast().getPacingIntervalNanos();
+    return test.cluster
+        .findProcess(nodeId)
+        .getNode()
+        .getShards()
+        .getLast()
+        .getPacingIntervalNanos();
   }
 
   private int findFollowerId() {
-    return ((Response.ReplicaStatus) test.sendRequest(1, new Request.Inspect(1, 0))).leaderId() % 3 + 1;
+    return ((Response.ReplicaStatus) test.sendRequest(1, new Request.Inspect(1, 0))).leaderId() % 3
+        + 1;
   }
 
   private Traffic writeForOneSecond() {
@@ -209,6 +216,12 @@ final class PacingTest {
   }
 
   private Map<String, Object> createPayment() {
-    return Map.of("event_id", ++eventCount, "event_time", test.timeline.getWallMillis(), "card", "c" + eventCount);
+    return Map.of(
+        "event_id",
+        ++eventCount,
+        "event_time",
+        test.timeline.getWallMillis(),
+        "card",
+        "c" + eventCount);
   }
 }

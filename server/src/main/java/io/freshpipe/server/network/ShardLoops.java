@@ -129,7 +129,8 @@ public final class ShardLoops {
       return List.of(loops.getLast());
     }
     int count = Math.ceilDiv(loops.size() - 1, SHARDS_PER_CLIENT_LOOP);
-    EventLoopGroup group = Sockets.createEventLoops("connections", count, this::computeClientPollIntervalNanos);
+    EventLoopGroup group =
+        Sockets.createEventLoops("connections", count, this::computeClientPollIntervalNanos);
     List<NodeLoop> clientLoops =
         Stream.generate(group::next)
             .limit(count)
