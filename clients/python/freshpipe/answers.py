@@ -145,4 +145,5 @@ def _classify_freshness(
         incomplete_features=tuple(served.get("incomplete_features", ())),
         error=error,
         before_write=served.get("before_write", False),
+        exists=served.get("exists"),
     )

@@ -4,7 +4,9 @@ import asyncio
 import os
 import ssl
 import time
+import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, Literal
@@ -55,6 +57,22 @@ _MAX_BACKOFF_S = 1.0
 _MAX_BATCH_BYTES = 256 * 1024
 # Concurrent decisions run between the slices of a large write.
 _EVENTS_PER_SLICE = 256
+# A node recognizes a resend of rows for 2 minutes.
+_MAX_ROW_TIMEOUT_MS = 110_000
+
+
+@dataclass(frozen=True)
+class _WriteRoute:
+    """Where a batch goes. Rows have no ids, so a node numbers them under the batch's `write_id`."""
+
+    path: str
+    has_rows: bool = False
+    method: str = "POST"
+    parameters: Mapping[str, object] = field(default_factory=dict)
+
+    def assign_write_id(self) -> "_WriteRoute":
+        write_id = {"write_id": uuid.uuid4().hex[-16:]} if self.has_rows else {}
+        return replace(self, parameters={**self.parameters, **write_id})
 
 
 class AsyncClient:
@@ -111,6 +129,33 @@ class AsyncClient:
         It resends those that are UNKNOWN, for `timeout_ms` for each batch.
         """
         _check_timeout(timeout_ms)
+        route = _WriteRoute(f"/v1/streams/{quote(stream, safe='')}/events")
+        return await self._write_objects(route, events, timeout_ms)
+
+    async def write_rows(
+        self, table: str, rows: Iterable[Any], *, timeout_ms: int = 30_000
+    ) -> list[WriteResult]:
+        """Replaces whole rows, which are mappings or a DataFrame's rows, in order.
+
+        It resends a batch for `timeout_ms`, which never restores an earlier row.
+        """
+        _check_row_timeout(timeout_ms)
+        route = _WriteRoute(f"/v1/tables/{quote(table, safe='')}/rows", has_rows=True)
+        return await self._write_objects(route, rows, timeout_ms)
+
+    async def delete_row(
+        self, table: str, key: str | int, *, version: int | None = None, timeout_ms: int = 30_000
+    ) -> WriteResult:
+        """Deletes a row. A table with a `version_field` needs the deletion's `version`."""
+        _check_row_timeout(timeout_ms)
+        path = f"/v1/tables/{quote(table, safe='')}/rows/{quote(str(key), safe='')}"
+        parameters = _omit_none({"version": version})
+        route = _WriteRoute(path, has_rows=True, method="DELETE", parameters=parameters)
+        return (await self._write_batch(route, {0: ""}, timeout_ms / 1000))[0]
+
+    async def _write_objects(
+        self, route: _WriteRoute, events: Iterable[Any], timeout_ms: int
+    ) -> list[WriteResult]:
         results: dict[int, WriteResult] = {}
         encoded_events: dict[int, str] = {}
         unsent = WriteResult(WriteStatus.UNKNOWN, error="not sent, since an earlier event is UNKNOWN")
@@ -124,7 +169,7 @@ class AsyncClient:
                 await asyncio.sleep(0)
         for batch_index, batch in enumerate(_split_batches(encoded_events)):
             try:
-                results |= await self._write_batch(stream, batch, timeout_ms / 1000)
+                results |= await self._write_batch(route, batch, timeout_ms / 1000)
             except RequestError as error:
                 if batch_index == 0 and error.status_code != HTTPStatus.REQUEST_ENTITY_TOO_LARGE:
                     raise
@@ -284,8 +329,10 @@ class AsyncClient:
             self._nodes.sort(key=is_silent)
 
     async def _write_batch(
-        self, stream: str, events: dict[int, str], timeout_s: float
+        self, route: _WriteRoute, batch: Mapping[int, str], timeout_s: float
     ) -> dict[int, WriteResult]:
+        route = route.assign_write_id()
+        events = dict(batch)
         results: dict[int, WriteResult] = {}
         errors: dict[NodeConnections, NodeError] = {}
         backoff_s = _MIN_BACKOFF_S
@@ -296,18 +343,21 @@ class AsyncClient:
         while events and remaining_s > 0:
             node = self._nodes[0]
             is_sent = True
+            sent = dict(batch if route.has_rows else events)
             try:
-                attempt = await self._send_events(node, stream, list(events.values()), remaining_s)
+                attempt = await self._send_events(node, route, list(sent.values()), remaining_s)
             except NodeError as error:
                 errors[node] = error
                 check_certificates(errors.values(), len(self._nodes))
-                attempt = [WriteResult(WriteStatus.UNKNOWN, error=str(error))] * len(events)
+                attempt = [WriteResult(WriteStatus.UNKNOWN, error=str(error))] * len(sent)
                 is_sent = not isinstance(error, ConnectError)
             except RequestError as error:
                 if not has_ambiguous_attempt:
                     raise
-                attempt = [WriteResult(WriteStatus.REJECTED, error=str(error))] * len(events)
-            for index, result in zip(list(events), attempt, strict=True):
+                attempt = [WriteResult(WriteStatus.REJECTED, error=str(error))] * len(sent)
+            for index, result in zip(sent, attempt, strict=True):
+                if index not in events:
+                    continue
                 results[index] = classify_resend(result) if has_ambiguous_attempt else result
                 if result.status is not WriteStatus.UNKNOWN:
                     del events[index]
@@ -321,17 +371,17 @@ class AsyncClient:
         return results
 
     async def _send_events(
-        self, node: NodeConnections, stream: str, events: list[str], remaining_s: float
+        self, node: NodeConnections, route: _WriteRoute, events: list[str], remaining_s: float
     ) -> list[WriteResult]:
-        path = f"/v1/streams/{quote(stream, safe='')}/events"
         snapshot = self._session.take_snapshot()
-        if snapshot.token:
-            path += "?" + urlencode({"session_token": snapshot.token})
+        parameters = _omit_none({**route.parameters, "session_token": snapshot.token or None})
+        path = route.path + ("?" + urlencode(parameters) if parameters else "")
         timeout_s = min(remaining_s, _WRITE_ATTEMPT_TIMEOUT_S)
         deadline = time.monotonic() + timeout_s
         # In JSON Lines, an event that a node cannot parse is rejected alone.
         body = "\n".join(events).encode()
-        task = asyncio.create_task(node.post_json(path, body, len(events), is_write=True))
+        post = node.post_json(path, body, len(events), is_write=True, method=route.method)
+        task = asyncio.create_task(post)
         try:
             while True:
                 wait_s = min(_LIVENESS_DELAY_S, deadline - time.monotonic())
@@ -386,6 +436,11 @@ def _describe_read(read: KeyRead) -> dict[str, object]:
 def _check_timeout(timeout_ms: int) -> None:
     if timeout_ms <= 0:
         raise ValueError(f"timeout_ms is {timeout_ms}, expected a positive value")
+
+
+def _check_row_timeout(timeout_ms: int) -> None:
+    if not 0 < timeout_ms <= _MAX_ROW_TIMEOUT_MS:
+        raise ValueError(f"timeout_ms is {timeout_ms}, expected 1 to {_MAX_ROW_TIMEOUT_MS}")
 
 
 def _omit_none(properties: Mapping[str, object]) -> dict[str, object]:

@@ -60,6 +60,21 @@ class Client:
             self._get_client().write_events(stream, event_list, timeout_ms=timeout_ms)
         )
 
+    def write_rows(
+        self, table: str, rows: Iterable[Any], *, timeout_ms: int = 30_000
+    ) -> list[WriteResult]:
+        """See AsyncClient.write_rows."""
+        row_list = list_events(rows)
+        return _run_coroutine(self._get_client().write_rows(table, row_list, timeout_ms=timeout_ms))
+
+    def delete_row(
+        self, table: str, key: str | int, *, version: int | None = None, timeout_ms: int = 30_000
+    ) -> WriteResult:
+        """See AsyncClient.delete_row."""
+        return _run_coroutine(
+            self._get_client().delete_row(table, key, version=version, timeout_ms=timeout_ms)
+        )
+
     def read_context(
         self,
         reads: Sequence[KeyRead],

@@ -49,7 +49,7 @@ class KeySource(Enum):
 
 @dataclass(frozen=True)
 class KeyRead:
-    """One key of one view. `version=None` selects the active version.
+    """One key of one view or table. `version=None` selects the active version.
 
     The key of a view with `group_by` is a list. An omitted key comes from the written event.
     """
@@ -71,7 +71,10 @@ class EventWrite:
 
 @dataclass(frozen=True)
 class ReadResult:
-    """The answer for one key. A REFUSED result has an `error` and no features."""
+    """The answer for one key. A REFUSED result has an `error` and no features.
+
+    `exists` says whether a table has the row. It is None for a view, and without an answer.
+    """
 
     view: str
     key: Any
@@ -85,6 +88,7 @@ class ReadResult:
     error: str | None = None
     incomplete_features: tuple[str, ...] = ()
     before_write: bool = False
+    exists: bool | None = None
 
 
 @dataclass(frozen=True)

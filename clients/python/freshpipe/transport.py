@@ -75,7 +75,7 @@ class NodeConnections:
         return 0 if self._unanswered_since is None else time.monotonic() - self._unanswered_since
 
     async def post_json(
-        self, path: str, body: bytes, result_count: int, *, is_write: bool
+        self, path: str, body: bytes, result_count: int, *, is_write: bool, method: str = "POST"
     ) -> Reply:
         """Returns a reply with `result_count` results, or raises NodeError or RequestError."""
 
@@ -83,13 +83,19 @@ class NodeConnections:
             results = reply.get("results")
             return isinstance(results, list) and len(results) == result_count
 
-        return await self.post_request(path, body, has_results, is_write=is_write)
+        return await self.post_request(path, body, has_results, is_write=is_write, method=method)
 
     async def post_request(
-        self, path: str, body: bytes, is_complete: Callable[[Reply], bool], *, is_write: bool
+        self,
+        path: str,
+        body: bytes,
+        is_complete: Callable[[Reply], bool],
+        *,
+        is_write: bool,
+        method: str = "POST",
     ) -> Reply:
         """Returns a reply that passes `is_complete`, or raises NodeError or RequestError."""
-        status_code, content = await self._send_request("POST", path, body, is_write)
+        status_code, content = await self._send_request(method, path, body, is_write)
         reply = _parse_object(content)
         message = str(reply.get("error", "the reply is not a freshpipe result"))
         if 400 <= status_code < 500 and status_code not in (408, 429):

@@ -16,6 +16,7 @@ import io.freshpipe.cli.admin.SplitPartitionsCommand;
 import io.freshpipe.cli.admin.StatusCommand;
 import io.freshpipe.cli.admin.ViewCommand;
 import io.freshpipe.cli.backfill.BackfillCommand;
+import io.freshpipe.cli.backfill.TableCommand;
 import io.freshpipe.cli.bench.BenchCommand;
 import io.freshpipe.cli.bench.DemoCommand;
 import io.freshpipe.cli.cluster.ClusterCommand;
@@ -67,6 +68,7 @@ public final class Main {
           ViewCommand.Promote.class,
           DropCommand.class,
           BackfillCommand.class,
+          TableCommand.class,
           GetCommand.class,
           TrainingSetCommand.class,
           ExplainCommand.class,

@@ -1,10 +1,13 @@
 package io.freshpipe.client;
 
+import io.freshpipe.protocol.catalog.TableSchema;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +18,8 @@ public final class Backfill {
   private final FreshpipeClient client;
   private final EventEncoder encoder;
   private final long startTimeMillis;
+  private final String writeId = RowEncoder.createWriteId();
+  private final AtomicLong rowCount = new AtomicLong();
 
   Backfill(FreshpipeClient client, EventEncoder encoder, long startTimeMillis) {
     this.client = client;
@@ -40,6 +45,18 @@ public final class Backfill {
   /** Returns a builder for the schema of {@code mapping}, even if fields were added since. */
   public EventBuilder newEventBuilder(InputMapping mapping) {
     return encoder.newEventBuilder(mapping, OptionalLong.of(startTimeMillis));
+  }
+
+  /**
+   * Builds a table's row from the values of {@link InputMapping#getProperties}, whose internal ones
+   * it overwrites. The row does not replace one that was written after the import began.
+   */
+  public EncodedEvent buildRow(EventBuilder builder, @Nullable Object[] values) {
+    Arrays.fill(values, 0, TableSchema.INTERNAL_FIELDS.size(), null);
+    InputMapping mapping = builder.getMapping();
+    values[mapping.getEventId().index()] = writeId + "-" + rowCount.getAndIncrement();
+    values[mapping.getEventTime().index()] = Instant.ofEpochMilli(startTimeMillis);
+    return builder.buildFromValues(values);
   }
 
   /**

@@ -4,6 +4,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.TableSchema;
 import io.freshpipe.protocol.record.RecordWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -57,6 +58,10 @@ public final class EventBuilder {
     }
     throw new IllegalArgumentException(
         "stream '" + schema.name() + "' has no field '" + name + "'");
+  }
+
+  InputMapping getMapping() {
+    return mapping;
   }
 
   /** Starts an event in which every field is null. */
@@ -126,6 +131,7 @@ public final class EventBuilder {
       if (eventTime < retentionStart) {
         return EncodedEvent.createExpired(schema, eventTime, retentionStart);
       }
+      requireVersion();
       clearEmptyKeys();
       recordWriter.beginEvent(eventId.getBytes(StandardCharsets.UTF_8), eventTime);
       for (int i = 0; i < isPresent.length; i++) {
@@ -276,6 +282,15 @@ public final class EventBuilder {
     isPresent[fieldIndex] = true;
     numbers[fieldIndex] = value;
     return this;
+  }
+
+  private void requireVersion() {
+    TableSchema table = schema.table();
+    if (table != null && table.hasVersionField() && !isPresent[table.versionFieldIndex()]) {
+      throw new InvalidInputException(
+          schema.fields().get(table.versionFieldIndex()).name()
+              + " is required, since it is the table's version_field");
+    }
   }
 
   private void checkTimeNotInFuture(long clusterTime) {

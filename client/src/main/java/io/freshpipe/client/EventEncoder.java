@@ -4,6 +4,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.TableSchema;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordOrigin;
@@ -56,6 +57,8 @@ public final class EventEncoder {
     int unknownFieldCount = 0;
     if (schema == null) {
       event = EncodedEvent.createInvalid("unknown stream '" + stream + "'");
+    } else if (schema.isTable() && !properties.containsKey(TableSchema.ID_PROPERTY)) {
+      event = EncodedEvent.createInvalid(TableSchema.describeUseAsStream(stream));
     } else {
       InputMapping mapping = getMapping(schema);
       try {
@@ -239,6 +242,9 @@ public final class EventEncoder {
     StreamSchema schema = findStream(stream);
     if (schema == null) {
       throw new IllegalArgumentException("unknown stream '" + stream + "'");
+    }
+    if (schema.isTable()) {
+      throw new IllegalArgumentException(TableSchema.describeUseAsStream(stream));
     }
     return newEventBuilder(getMapping(schema), importStartMillis);
   }

@@ -1,6 +1,7 @@
 package io.freshpipe.client;
 
 import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.catalog.TableSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.record.ScalarValues;
 import io.freshpipe.protocol.record.ValueTag;
@@ -30,7 +31,8 @@ public final class Features {
   private record Decoded(
       Map<String, @Nullable Object> values,
       Map<String, String> errors,
-      List<String> incompleteFeatures) {}
+      List<String> incompleteFeatures,
+      boolean rowExists) {}
 
   private record FeatureError(String reason) {}
 
@@ -49,13 +51,23 @@ public final class Features {
   /** Wraps values that are already decoded, such as those of an HTTP answer or a test. */
   public static Features of(Map<String, @Nullable Object> values) {
     Features features = new Features(EMPTY.view, EMPTY.encodedValues);
-    features.decoded = new Decoded(Collections.unmodifiableMap(values), Map.of(), List.of());
+    features.decoded = new Decoded(Collections.unmodifiableMap(values), Map.of(), List.of(), false);
     return features;
   }
 
   /** Returns whether the view has request fields, so that equal offsets may have other values. */
   public boolean hasRequestFields() {
     return !view.request().isEmpty();
+  }
+
+  /** Returns whether these are the fields of a table, whether or not the row exists. */
+  public boolean isTableRow() {
+    return TableSchema.isTableView(view);
+  }
+
+  /** Returns whether a table has a row for the key. It is false for a view. */
+  public boolean exists() {
+    return decode().rowExists();
   }
 
   /** Returns the size of the features on the wire. */
@@ -122,6 +134,7 @@ public final class Features {
         }
         values.put(name, value);
       }
+      boolean rowExists = Boolean.TRUE.equals(values.remove(TableSchema.EXISTS_FEATURE));
       if (!selectedNames.isEmpty()) {
         values.keySet().retainAll(new HashSet<>(selectedNames));
       }
@@ -135,7 +148,8 @@ public final class Features {
           new Decoded(
               Collections.unmodifiableMap(values),
               Collections.unmodifiableMap(errors),
-              incompleteFeatures);
+              incompleteFeatures,
+              rowExists);
       decoded = result;
     }
     return result;

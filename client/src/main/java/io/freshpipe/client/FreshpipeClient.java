@@ -380,6 +380,24 @@ public final class FreshpipeClient implements AutoCloseable {
     return new DeclaredSource(this, stream, tracker, reporter);
   }
 
+  /**
+   * Refreshes the catalog, blocking, and returns a table.
+   *
+   * @throws IllegalArgumentException for an unknown table
+   */
+  public Table openTable(String name) {
+    RoutingTable routing =
+        awaitResult(refreshRouting(table -> table.catalog().findTable(name) != null));
+    return new Table(this, routing.catalog().requireTable(name));
+  }
+
+  /**
+   * For nodes, which write rows under their callers' ids. Most producers use {@link #openTable}.
+   */
+  public RowEncoder newRowEncoder(StreamSchema table, String writeId) {
+    return new RowEncoder(core.getEncoder(), table, writeId);
+  }
+
   /** For a node that stores invalid Kafka records. */
   public RejectedRecordEncoder createRejectedRecordEncoder(
       StreamSchema schema, long partitionHash) {

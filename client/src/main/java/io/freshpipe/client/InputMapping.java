@@ -5,6 +5,7 @@ import static io.freshpipe.protocol.record.InputRules.normalizeName;
 import io.freshpipe.client.InputProperty.Role;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.TableSchema;
 import io.freshpipe.protocol.message.StreamFingerprint;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -82,6 +83,11 @@ public final class InputMapping {
 
   public InputProperty getEventTime() {
     return eventTime;
+  }
+
+  /** Returns whether the client supplies {@code property} of a table, so that no input has it. */
+  public boolean isInternal(InputProperty property) {
+    return schema.isTable() && property.name().startsWith(TableSchema.INTERNAL_PREFIX);
   }
 
   /** Returns whether a top-level {@code name} can fill a property, or hold a map that does. */

@@ -66,4 +66,9 @@ public record ReadResult(
         Collections.emptyList(),
         false);
   }
+
+  /** Returns whether a table has a row for the key. It is false for a view, or with no answer. */
+  public boolean exists() {
+    return features.exists();
+  }
 }

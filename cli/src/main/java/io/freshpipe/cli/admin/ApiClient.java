@@ -44,7 +44,7 @@ public final class ApiClient implements AutoCloseable {
     return "/v1/views/" + encodePathSegment(view) + "/versions/" + version;
   }
 
-  static String encodePathSegment(String text) {
+  public static String encodePathSegment(String text) {
     return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
   }
 
@@ -92,7 +92,7 @@ public final class ApiClient implements AutoCloseable {
     return callRoute("GET", path, new byte[0]);
   }
 
-  JsonNode callRoute(String method, String path) {
+  public JsonNode callRoute(String method, String path) {
     return callRoute(method, path, new byte[0]);
   }
 

@@ -12,12 +12,14 @@ import picocli.CommandLine.Spec;
 /** Deletes a version, a view or a stream. */
 @Command(
     name = "drop",
-    description = "Deletes an inactive version, a whole view, or a stream that no view uses.",
+    description =
+        "Deletes an inactive version, a whole view, a table, or a stream that no view uses.",
     footer = {
       "%nExamples:",
       "  freshpipe drop card_activity 1",
       "  freshpipe drop card_activity --all",
-      "  freshpipe drop --stream payments"
+      "  freshpipe drop --stream payments",
+      "  freshpipe drop --table merchants"
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class DropCommand implements Runnable {
@@ -43,6 +45,9 @@ public final class DropCommand implements Runnable {
       description = "Deletes a stream and all of its events.")
   private @Nullable String stream;
 
+  @Option(names = "--table", paramLabel = "TABLE", description = "Deletes a table and its rows.")
+  private @Nullable String table;
+
   @Override
   public void run() {
     String path = resolvePath();
@@ -52,15 +57,19 @@ public final class DropCommand implements Runnable {
   }
 
   private String resolvePath() {
-    if (stream != null && view == null && !dropsAllVersions) {
+    if (table != null && stream == null && view == null && !dropsAllVersions) {
+      return "/v1/tables/" + ApiClient.encodePathSegment(table);
+    }
+    if (table == null && stream != null && view == null && !dropsAllVersions) {
       return "/v1/streams/" + ApiClient.encodePathSegment(stream);
     }
-    if (stream == null && view != null && dropsAllVersions == (version == null)) {
+    if (table == null && stream == null && view != null && dropsAllVersions == (version == null)) {
       return version == null
           ? "/v1/views/" + ApiClient.encodePathSegment(view)
           : ApiClient.getVersionPath(view, version);
     }
     throw new ParameterException(
-        spec.commandLine(), "expected exactly one of VIEW VERSION, VIEW --all and --stream STREAM");
+        spec.commandLine(),
+        "expected exactly one of VIEW VERSION, VIEW --all, --stream STREAM and --table TABLE");
   }
 }

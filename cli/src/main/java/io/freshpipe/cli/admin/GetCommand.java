@@ -19,7 +19,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     name = "get",
     description =
-        "Reads one key's features and their staleness bound. Exits 1 if the read is refused.",
+        "Reads one key's features, or a table's row, and the staleness bound. Exits 1 if the read is refused.",
     footer = {
       "%nExamples:",
       "  freshpipe get card_activity c-17",
@@ -30,7 +30,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class GetCommand implements Runnable {
   @Mixin private ClientOptions options;
 
-  @Parameters(index = "0", paramLabel = "VIEW", description = "The view's name.")
+  @Parameters(index = "0", paramLabel = "VIEW", description = "The name of a view or table.")
   private String view;
 
   @Parameters(index = "1", paramLabel = "KEY", description = "The entity's key.")
@@ -125,15 +125,17 @@ public final class GetCommand implements Runnable {
                             + (incompleteFeatures.contains(name)
                                 ? " (incomplete: an event could not be evaluated)"
                                 : ""))));
-    return "%s version %d, key %s: %s, at most %d ms old, offset %d\n%s"
+    boolean isTable = result.has("exists");
+    return "%s, key %s: %s, at most %d ms old, offset %d\n%s"
         .formatted(
-            view,
-            result.path("version").asInt(),
+            isTable ? "table " + view : view + " version " + result.path("version").asInt(),
             group.isEmpty() ? key : result.path("key").toString(),
             result.path("status").asString(),
             result.path("staleness_bound_ms").asLong(),
             result.path("offset").asLong(),
-            TextFormats.formatTable(rows));
+            isTable && !result.path("exists").asBoolean()
+                ? "  no row"
+                : TextFormats.formatTable(rows));
   }
 
   private static String formatError(JsonNode error) {

@@ -49,6 +49,7 @@ public final class StatusCommand implements Runnable {
                   formatPartitions(status.path("partitions"))
                       + formatSources(api.getJson("/v1/sources").path("sources"))
                       + formatTopics(status.path("topics"))
+                      + formatTables(status.path("tables"))
                       + formatRekeys(status.path("rekeys"))
                       + formatErasures(status.path("erasures")),
                   ViewProgress.formatTable(status.path("views"))));
@@ -192,6 +193,18 @@ public final class StatusCommand implements Runnable {
               .toList());
     }
     return "\n" + TextFormats.formatTable(rows);
+  }
+
+  private static String formatTables(JsonNode tables) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("TABLE", "KEY", "ENTITY", "TOPIC"));
+    for (JsonNode table : tables) {
+      rows.add(
+          Stream.of("name", "key", "entity", "topic")
+              .map(name -> formatValue(table.path(name)))
+              .toList());
+    }
+    return tables.isEmpty() ? "" : "\n" + TextFormats.formatTable(rows);
   }
 
   private static String formatRekeys(JsonNode rekeys) {

@@ -5,6 +5,7 @@ import io.freshpipe.cli.admin.ClientOptions;
 import io.freshpipe.cli.admin.ProgressLine;
 import io.freshpipe.client.Backfill;
 import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.RoutingTable;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -53,12 +55,24 @@ public final class BackfillCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
+    return importFiles(
+        options, inputOptions, files, isDryRun, catalog -> catalog.requireStream(stream));
+  }
+
+  /** Imports into the stream or table that {@code selectTarget} returns. Returns the exit code. */
+  static int importFiles(
+      ClientOptions options,
+      InputOptions inputOptions,
+      List<Path> files,
+      boolean isDryRun,
+      Function<Catalog, StreamSchema> selectTarget)
+      throws IOException, InterruptedException, ExecutionException {
     List<Path> dataFiles = Datasets.listFiles(files);
     ImportReport report;
     try (FreshpipeClient client = options.connectClient();
         ProgressLine progress = new ProgressLine(options.getErr())) {
       report = new ImportReport(progress, isDryRun);
-      StreamSchema schema = client.getRoutingTable().catalog().requireStream(stream);
+      StreamSchema schema = selectTarget.apply(client.getRoutingTable().catalog());
       Backfill backfill = client.beginBackfill();
       HistoryId startId = client.getRoutingTable().history().getCurrentId();
       new Importer(backfill, () -> refreshSchema(client, schema), inputOptions, report, isDryRun)
@@ -72,7 +86,8 @@ public final class BackfillCommand implements Callable<Integer> {
   /** Returns the stream with the fields that it has gained, unless it was dropped. */
   private static StreamSchema refreshSchema(FreshpipeClient client, StreamSchema schema) {
     // This refreshes the catalog, and fails if the stream is gone.
-    var _ = client.newEventBuilder(schema.name());
+    var _ =
+        schema.isTable() ? client.openTable(schema.name()) : client.newEventBuilder(schema.name());
     StreamSchema current = client.getRoutingTable().catalog().findStream(schema.name());
     return current != null && current.id() == schema.id() ? current : schema;
   }

@@ -59,7 +59,7 @@ public final class ExportedTimes {
   static List<String> listStreamNames(InputMapping fileMapping) {
     int columnIndex = findColumnIndex(fileMapping);
     return fileMapping.getProperties().stream()
-        .filter(property -> property.index() != columnIndex)
+        .filter(property -> property.index() != columnIndex && !fileMapping.isInternal(property))
         .map(InputProperty::name)
         .toList();
   }

@@ -22,6 +22,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Imports files in three bounded steps. The calling thread splits rows into chunks, the common pool
@@ -143,7 +144,13 @@ final class Importer {
     List<EncodedEvent> events = new ArrayList<>(rows.size());
     for (Row row : rows) {
       try {
-        events.add(times.buildEvent(builder, row.converter().get(), timeParser));
+        @Nullable Object[] values = row.converter().get();
+        if (times.getStreamMapping().getSchema().isTable()) {
+          var _ = times.removeTime(values);
+          events.add(backfill.buildRow(builder, values));
+        } else {
+          events.add(times.buildEvent(builder, values, timeParser));
+        }
       } catch (InvalidInputException e) {
         events.add(EncodedEvent.createInvalid(String.valueOf(e.getMessage())));
       }

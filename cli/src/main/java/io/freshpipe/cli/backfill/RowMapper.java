@@ -71,9 +71,12 @@ final class RowMapper {
       if (columns[property.index()] != null) {
         partitionValues[property.index()] = null;
       } else if (partitionValues[property.index()] == null
+          && !mapping.isInternal(property)
           && !(isId && idDeriver != null)
           && property.index() != exportedTimeIndex) {
-        if (isId || property.role() == Role.EVENT_TIME) {
+        if (isId
+            || property.role() == Role.EVENT_TIME
+            || (property.role() == Role.KEY && mapping.getSchema().isTable())) {
           throw new IOException(
               "no column is named '%s', which is required; the columns are %s%s"
                   .formatted(

@@ -139,7 +139,7 @@ final class ClusterFixture implements AutoCloseable {
   Answer callRoute(int nodeId, String method, String pathAndQuery, String body) throws Exception {
     HttpResponse<String> response = sendRequest(nodeId, method, pathAndQuery, body);
     JsonNode json = JsonMapper.shared().readTree(response.body());
-    checker.checkAnswer(method, response.uri().getPath(), response.statusCode(), json);
+    checker.checkAnswer(method, response.uri().getRawPath(), response.statusCode(), json);
     return new Answer(response.statusCode(), json);
   }
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.avro.io.BinaryEncoder;
 import org.apache.avro.io.EncoderFactory;
@@ -97,6 +98,8 @@ class TopicIntegrationTest {
     sendValue("loaded", 1, "not JSON".getBytes(UTF_8));
     applyTopic("loaded", "");
     waitForTotal("loaded", 5000);
+    waitForStatus(
+        "has tombstones (1 so far), which a stream ignores; to keep each key's newest row, define it under 'tables'");
     await()
         .atMost(TIMEOUT)
         .untilAsserted(
@@ -124,6 +127,77 @@ class TopicIntegrationTest {
     fixture.startNodes();
     sendValue("loaded", 0, createJson(1, Duration.ZERO));
     waitForTotal("loaded", 5007);
+  }
+
+  @Test
+  void tableFollowsACompactedTopicWithTombstones() throws Exception {
+    kafka.createTopic("blocked", 1);
+    setTopicConfig("blocked", "segment.ms", "100");
+    setTopicConfig("blocked", "min.cleanable.dirty.ratio", "0");
+    setTopicConfig("blocked", "cleanup.policy", "compact");
+    long nowMillis = System.currentTimeMillis();
+    sendRow("blocked", "a", "{\"card\": \"a\", \"reason\": \"compacted\"}", nowMillis);
+    sendRow("blocked", "a", "{\"card\": \"a\", \"reason\": \"stolen\"}", nowMillis);
+    waitUntilCompacted("blocked", "z".getBytes(UTF_8), () -> "{}".getBytes(UTF_8));
+    sendRow("blocked", "b", "{\"reason\": \"lower offset\"}", nowMillis);
+    sendRow("blocked", "b", "{\"reason\": \"higher offset\"}", 1000);
+    String table =
+        "tables: {blocked: {key: card, fields: {card: string, reason: string}, topic: %s}}";
+    String file =
+        fixture.writeFile("blocked.yaml", table.formatted("{cluster: main, name: blocked}"));
+
+    fixture.runSuccessfully("apply", file, "--wait");
+
+    assertThat(readCurrentRow("blocked", "a").at("/features/reason").asString())
+        .isEqualTo("stolen");
+    assertThat(readCurrentRow("blocked", "b").at("/features/reason").asString())
+        .isEqualTo("higher offset");
+    sendRow("blocked", "{\"card\": \"a\"}", null, nowMillis);
+    assertThat(readCurrentRow("blocked", "a").path("exists").asBoolean(true)).isFalse();
+
+    fixture.callRoute(
+        1, "POST", "/v1/tables/blocked/rows", "{\"card\": \"b\", \"reason\": \"direct\"}");
+    fixture.runSuccessfully("apply", fixture.writeFile("none.yaml", table.formatted("none")));
+    fixture.runSuccessfully("apply", file);
+    assertThat(readCurrentRow("blocked", "a").path("exists").asBoolean(true)).isFalse();
+    assertThat(readCurrentRow("blocked", "b").at("/features/reason").asString())
+        .isEqualTo("direct");
+
+    sendRow("blocked", "card:c", "{\"card\": \"c\"}", nowMillis);
+    sendRow("blocked", "{}", null, nowMillis);
+    waitForStatus("Topic blocked of table blocked has records whose key is not their row's");
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(fixture.runSuccessfully("rejected", "blocked").output())
+                    .contains("lacks the field card"));
+    fixture.runSuccessfully("drop", "--table", "blocked");
+  }
+
+  @Test
+  void tombstoneWithAnAvroOrBinaryKeyDeletesItsRow() throws Exception {
+    kafka.createTopic("bins", 1);
+    int schemaId = kafka.registerSchema("bins-key", "AVRO", "\"long\"");
+    for (String bin : List.of("411111", "550000", "370000")) {
+      sendRow("bins", bin, "{}", System.currentTimeMillis());
+    }
+    ByteArrayOutputStream avroKey = startValue(schemaId);
+    EncoderFactory.get().directBinaryEncoder(avroKey, null).writeLong(411111);
+    for (byte[] key :
+        List.of(avroKey.toByteArray(), ByteBuffer.allocate(Long.BYTES).putLong(550000).array())) {
+      producer.send(new ProducerRecord<>("bins", key, null)).get();
+    }
+    String table =
+        "tables: {bins: {key: bin, fields: {bin: long}, topic: {cluster: main, name: bins, format: avro}}}";
+
+    fixture.runSuccessfully("apply", fixture.writeFile("bins.yaml", table), "--wait");
+
+    for (String bin : List.of("411111", "550000", "370000")) {
+      assertThat(readCurrentRow("bins", bin).path("exists").asBoolean())
+          .as(bin)
+          .isEqualTo(bin.equals("370000"));
+    }
   }
 
   /** It is last, since the erasure's batch rebuilds every view. */
@@ -400,35 +474,12 @@ class TopicIntegrationTest {
           .send(new ProducerRecord<>("compacted", new byte[1], createJson(amount, Duration.ZERO)))
           .get();
     }
-    TopicPartition partition = new TopicPartition("compacted", 0);
-    try (var consumer =
-        new KafkaConsumer<>(
-            Map.<String, Object>of("bootstrap.servers", kafka.getAddress()),
-            new ByteArrayDeserializer(),
-            new ByteArrayDeserializer())) {
-      consumer.assign(List.of(partition));
-      await()
-          .atMost(TIMEOUT)
-          .pollInSameThread()
-          .untilAsserted(
-              () -> {
-                // Only an append closes a segment, and only closed segments are compacted.
-                producer
-                    .send(
-                        new ProducerRecord<>(
-                            "compacted", new byte[2], createJson(0, Duration.ZERO)))
-                    .get();
-                consumer.seek(partition, 0);
-                assertThat(consumer.poll(Duration.ofSeconds(1)))
-                    .first()
-                    .extracting(ConsumerRecord::offset)
-                    .isEqualTo(1L);
-              });
-    }
+    waitUntilCompacted("compacted", new byte[2], () -> createJson(0, Duration.ZERO));
     setTopicConfig("compacted", "cleanup.policy", "delete");
 
     applyTopic("compacted", "");
     waitForProblem("compacted", "were compacted unread");
+    waitForStatus("to read a compacted topic, define it under 'tables'");
     fixture.runSuccessfully("accept-loss", "compacted");
     waitForTotal("compacted", 1);
   }
@@ -487,6 +538,62 @@ class TopicIntegrationTest {
         .extracting(line -> JsonMapper.shared().readTree(line))
         .extracting(row -> row.path("dated__total").asLong(0))
         .containsExactly(0L, 30 * 60L, 12 * 60L);
+  }
+
+  /** Waits until the topic has lost its first record. */
+  private static void waitUntilCompacted(
+      String topic, byte[] fillerKey, Supplier<byte[]> fillerValue) {
+    TopicPartition partition = new TopicPartition(topic, 0);
+    try (var consumer =
+        new KafkaConsumer<>(
+            Map.<String, Object>of("bootstrap.servers", kafka.getAddress()),
+            new ByteArrayDeserializer(),
+            new ByteArrayDeserializer())) {
+      consumer.assign(List.of(partition));
+      await()
+          .atMost(TIMEOUT)
+          .pollInSameThread()
+          .untilAsserted(
+              () -> {
+                // Only an append closes a segment, and only closed segments are compacted.
+                producer.send(new ProducerRecord<>(topic, fillerKey, fillerValue.get())).get();
+                consumer.seek(partition, 0);
+                assertThat(consumer.poll(Duration.ofSeconds(1)))
+                    .first()
+                    .extracting(ConsumerRecord::offset)
+                    .isEqualTo(1L);
+              });
+    }
+  }
+
+  private static void sendRow(String topic, String key, String value, long timestamp)
+      throws Exception {
+    byte[] bytes = value == null ? null : value.getBytes(UTF_8);
+    producer.send(new ProducerRecord<>(topic, 0, timestamp, key.getBytes(UTF_8), bytes)).get();
+  }
+
+  /** Returns the first result whose bound covers the start of this call. */
+  private static JsonNode readCurrentRow(String table, String key) {
+    long startNanos = System.nanoTime();
+    return await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(10))
+        .until(
+            () -> {
+              long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+              String body =
+                  "{\"reads\": [{\"table\": \"%s\", \"key\": \"%s\"}], \"timeout_ms\": 100, \"max_staleness_ms\": %d}"
+                      .formatted(table, key, Math.clamp(elapsedMillis, 1, 2000));
+              return fixture.callRoute(2, "POST", "/v1/context", body).json().at("/results/0");
+            },
+            result -> result.path("status").asString().equals("FRESH"));
+  }
+
+  private static void waitForStatus(String message) {
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> assertThat(fixture.runSuccessfully("status").output()).contains(message));
   }
 
   private static void setTopicConfig(String topic, String name, String value) throws Exception {

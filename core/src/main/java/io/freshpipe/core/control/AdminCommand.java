@@ -57,6 +57,9 @@ public sealed interface AdminCommand {
   /** Removes a stream that no view uses, and its events. */
   record DropStream(String stream) implements AdminCommand {}
 
+  /** Removes a table and its rows. It needs feature level 5. */
+  record DropTable(String table) implements AdminCommand {}
+
   /**
    * Erases a key. Only the outcome is stored, which does not have the key.
    *

@@ -21,12 +21,14 @@ import io.freshpipe.core.pipeline.PipelineException;
 import io.freshpipe.core.pipeline.PromotionCheck;
 import io.freshpipe.core.pipeline.VersionReservations;
 import io.freshpipe.core.runtime.CompilationTask;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.core.topic.LaterTopics;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Catalog.DroppedVersion;
 import io.freshpipe.protocol.catalog.CatalogDelta;
+import io.freshpipe.protocol.catalog.StreamExtensions;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
@@ -110,11 +112,16 @@ record CommandEffect(
       long timeMillis,
       Set<Integer> oversizedGroupIds,
       Set<Integer> fullHistoryViewIds) {
+    CommandEffect refusal = TableCommands.refuseCommand(command, metadata.catalog());
+    if (refusal != null) {
+      return refusal;
+    }
     return switch (command) {
       case Apply apply -> applyPipeline(apply, metadata, timeMillis, oversizedGroupIds);
       case ViewCommand viewCommand ->
           changeView(viewCommand, metadata, timeMillis, fullHistoryViewIds);
       case DropView drop -> dropView(drop.view(), metadata);
+      case AdminCommand.DropTable drop -> TableCommands.dropTable(drop.table(), metadata.catalog());
       case DropStream drop -> dropStream(drop.stream(), metadata.catalog());
       case AdminCommand.FinalizeUpgrade _ -> FeatureLevelNegotiation.raiseLevel(metadata);
       case AdminCommand.SplitPartitions split ->
@@ -169,6 +176,12 @@ record CommandEffect(
                   apply.maxRate(), apply.rebuild(), timeMillis, oversizedGroupIds, apply.force()));
     } catch (PipelineException e) {
       return changeNothing(Status.BAD_REQUEST, String.valueOf(e.getMessage()));
+    }
+    if (metadata.featureLevel() < FeatureLevels.FIFTH
+        && applied.catalog().streams().stream().anyMatch(StreamExtensions::hasExtension)) {
+      return changeNothing(
+          Status.CONFLICT,
+          "tables need every node on 0.5.0 or later; run 'freshpipe finalize-upgrade' first");
     }
     Catalog newCatalog =
         TopicLoads.updateLoads(

@@ -349,13 +349,18 @@ final class CommandQueue {
         || (status == Status.BAD_REQUEST
             && (command instanceof AdminCommand.Drop
                 || command instanceof AdminCommand.DropView
-                || command instanceof AdminCommand.DropStream));
+                || command instanceof AdminCommand.DropStream
+                || command instanceof AdminCommand.DropTable));
   }
 
   private static boolean changesCatalog(AdminCommand command) {
     return switch (command) {
       case AdminCommand.Apply apply -> !apply.dryRun();
-      case AdminCommand.ViewCommand _, AdminCommand.DropView _, AdminCommand.DropStream _ -> true;
+      case AdminCommand.ViewCommand _,
+          AdminCommand.DropView _,
+          AdminCommand.DropTable _,
+          AdminCommand.DropStream _ ->
+          true;
       case AdminCommand.Erase _, AdminCommand.EndTopicLoad _, AdminCommand.AcceptRestoreLoss _ ->
           true;
       case AdminCommand.Drain _,

@@ -8,6 +8,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.TableSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.ReadArguments;
@@ -58,12 +59,14 @@ public final class AnswerComposer implements FieldValues {
   private final BitSet unknownRequestSlots = new BitSet();
   // Whether a whole answer is the features of one group, as they are.
   private final boolean isIdentity;
+  private final boolean isTable;
   private boolean selectsAll;
   private long evaluatedAt;
 
   /** {@code derived} has the compiled derived features of {@code view}, in order. */
   public AnswerComposer(ViewEntry view, Catalog catalog, List<CompiledExpression> derived) {
     definition = view.definition();
+    isTable = TableSchema.isTableView(definition);
     groupIds = view.listGroupIds();
     firstSlots = new int[groupIds.size() + 1];
     for (int i = 0; i < groupIds.size(); i++) {
@@ -218,6 +221,10 @@ public final class AnswerComposer implements FieldValues {
    * @param maxBytes the size of {@code output} above which it is left incomplete
    */
   public void writeAnswer(ByteWriter groupFeatures, long time, int maxBytes, ByteWriter output) {
+    if (isTable) {
+      TableRows.writeAnswer(groupFeatures, answerSlots.length - 1, output);
+      return;
+    }
     if (isIdentity && selectsAll) {
       output.writeRaw(groupFeatures.getArray(), 0, groupFeatures.getSize());
       return;

@@ -73,6 +73,8 @@ final class AnswerWriter {
                 ((CappedValues) row.openSection(extension.cappedSectionIndex()))
                     .getDisplacedLiveRank(time),
                 output);
+        case FeaturePlan.TableRow plan ->
+            ((TableRows) row.openSection(plan.sectionIndex())).writeFeature(output);
         case FeaturePlan.Quantile plan -> {
           ((QuantileHistogram) row.openSection(plan.sectionIndex()))
               .evaluateQuantile(plan.share(), time, value);

@@ -20,6 +20,9 @@ sealed interface FeaturePlan {
   /** A {@code last}, or with {@code isList} a {@code last_n}, over {@link RecentValues}. */
   record Recent(int sectionIndex, boolean isList, int limit) implements FeaturePlan {}
 
+  /** A table's whole row, in {@link TableRows}. */
+  record TableRow(int sectionIndex) implements FeaturePlan {}
+
   /** A {@code count_distinct} over a {@link DistinctCounter}. */
   record Distinct(int sectionIndex, Window window) implements FeaturePlan {}
 

@@ -5,6 +5,7 @@ import io.freshpipe.core.expression.CompiledExpression.InputUse;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.LegacyOrder;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.TableSchema;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -28,6 +29,10 @@ final class StreamPlan {
 
   final int streamId;
   final LegacyOrder legacyOrder;
+
+  /** If present, the only operand is the record's entry in {@link TableRows}. */
+  final @Nullable TableSchema table;
+
   private final List<StreamSchema.Field> fields;
 
   /** The position among the view's streams. */
@@ -67,6 +72,7 @@ final class StreamPlan {
       StreamSchema schema) {
     legacyOrder = Objects.requireNonNull(schema.legacyOrder());
     streamId = schema.id();
+    table = schema.table();
     fields = schema.fields();
     this.index = index;
     this.operands = operands.toArray(Operand[]::new);

@@ -7,6 +7,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordBlock;
+import io.freshpipe.protocol.record.StoredFields;
 import io.freshpipe.protocol.record.ValueTag;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -395,7 +396,13 @@ final class StreamProjector {
 
   private byte evaluateOperand(int operandIndex, FieldValues event, int updateIndex) {
     StreamPlan.Operand operand = stream.operands[operandIndex];
-    if (operand.fieldIndex() < 0) {
+    if (stream.table != null) {
+      TableRows.encodeEntry(
+          (StoredFields) event,
+          Updates.isBackfill(updates.ranks[updateIndex]),
+          stream.table,
+          result);
+    } else if (operand.fieldIndex() < 0) {
       operand.expression().evaluate(event, result);
       hasError |= result.isError();
     } else {

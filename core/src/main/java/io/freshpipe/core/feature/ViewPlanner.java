@@ -60,6 +60,7 @@ final class ViewPlanner {
     final int streamId;
     final int index;
     final LegacyOrder legacyOrder;
+    final boolean isTable;
     final Map<String, Integer> operandIndexes = new HashMap<>();
     final List<StreamPlan.Operand> operands = new ArrayList<>();
     final BitSet sectionIndexes = new BitSet();
@@ -71,6 +72,7 @@ final class ViewPlanner {
 
     StreamPlanner(StreamSchema schema, int index) {
       streamId = schema.id();
+      isTable = schema.isTable();
       legacyOrder = Objects.requireNonNull(schema.legacyOrder());
       this.index = index;
     }
@@ -82,7 +84,12 @@ final class ViewPlanner {
       return operandIndexes.computeIfAbsent(
           sql,
           _ -> {
-            operands.add(new StreamPlan.Operand(compiler.compileExpression(streamId, sql), maxAge));
+            CompiledExpression expression = compiler.compileExpression(streamId, sql);
+            operands.add(
+                isTable
+                    ? new StreamPlan.Operand(
+                        expression, FieldType.STRING, CompiledExpression.NO_INPUT, maxAge)
+                    : new StreamPlan.Operand(expression, maxAge));
             return operands.size() - 1;
           });
     }
@@ -167,6 +174,9 @@ final class ViewPlanner {
       stream.valueInputs.set(input.index());
     }
     Window window = Window.of(feature);
+    if (stream.isTable) {
+      return new FeaturePlan.TableRow(addSection(stream, window, () -> new TableRows(input)));
+    }
     return switch (function) {
       case COUNT, SUM, AVG, MIN, MAX, STDDEV, FIRST -> planBucketed(feature, stream, input, window);
       case LAST, LAST_N -> {
@@ -206,6 +216,10 @@ final class ViewPlanner {
     StreamPlanner stream = Objects.requireNonNull(streams.get(feature.streamId()));
     Input input = stream.addInput(feature);
     Window window = Window.of(feature);
+    if (stream.isTable) {
+      return new ExtensionPlan(
+          input, window, ExtensionPlan.NO_SECTION, ExtensionPlan.NO_SECTION, stream.legacyOrder);
+    }
     boolean canFail = stream.canFail(input.whereIndex()) || stream.canFail(input.valueIndex());
     if (canFail && stream.failureSectionIndex == ExtensionPlan.NO_SECTION) {
       // The first input has the longest window.

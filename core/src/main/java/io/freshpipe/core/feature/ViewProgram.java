@@ -7,6 +7,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.LegacyOrder;
+import io.freshpipe.protocol.catalog.TableSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import io.freshpipe.protocol.record.RecordCursor;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +104,11 @@ public final class ViewProgram {
     return eraser;
   }
 
+  /** Returns whether the rows are a table's, whose fold needs each record's log append time. */
+  public boolean isTable() {
+    return streams.length == 1 && streams[0].table != null;
+  }
+
   public LegacyOrder getLegacyOrder(int streamId) {
     return Objects.requireNonNull(findStream(streamId)).legacyOrder;
   }
@@ -116,6 +123,10 @@ public final class ViewProgram {
    * {@code maxEventTime}, for answers at or after {@code evictionTime}.
    */
   public int[] getFieldIndexes(int streamId, long maxEventTime, long evictionTime) {
+    if (isTable()) {
+      // A record can have fields that the table gained after this program was compiled.
+      return IntStream.range(0, TableSchema.MAX_FIELD_COUNT).toArray();
+    }
     long minAge = Window.computeAge(maxEventTime, evictionTime);
     return Arrays.stream(streams)
         .filter(stream -> stream.streamId == streamId)

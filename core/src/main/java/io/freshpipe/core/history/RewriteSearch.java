@@ -18,6 +18,7 @@ final class RewriteSearch {
   private final LongSupplier maxHeapBytes;
   private long windowEndOffset = Long.MAX_VALUE;
   private Predicate<Segment> isInput = _ -> true;
+  private Predicate<SegmentRange> isCompactionDue = _ -> false;
 
   RewriteSearch(LongSupplier maxHeapBytes) {
     this.maxHeapBytes = maxHeapBytes;
@@ -26,6 +27,11 @@ final class RewriteSearch {
   /** Restricts later searches to the segments that {@code isAllowed} accepts. */
   void restrictInputs(Predicate<Segment> isAllowed) {
     isInput = isAllowed;
+  }
+
+  /** Makes later searches that find no other work return a range that {@code isDue} accepts. */
+  void selectCompactions(Predicate<SegmentRange> isDue) {
+    isCompactionDue = isDue;
   }
 
   /** Returns the adjacent ranges to rewrite, or an empty list. */
@@ -40,15 +46,19 @@ final class RewriteSearch {
         newest.hasNext() ? newest.next().getSegment().getSummary().maxLogAppendTime() : 0;
     Function<List<SegmentRange>, List<SegmentRange>> planRewrite =
         window -> {
+          List<SegmentRange> ranges =
+              window.stream().filter(range -> isInput.test(range.getSegment())).toList();
           RewritePlanner planner =
               new RewritePlanner(
-                  window.stream().filter(range -> isInput.test(range.getSegment())).toList(),
-                  rules,
-                  logTimeMillis,
-                  sealedLogAppendTime,
-                  maxHeapBytes.getAsLong());
+                  ranges, rules, logTimeMillis, sealedLogAppendTime, maxHeapBytes.getAsLong());
           List<SegmentRange> expired = planner.planRetention(freeBytes);
-          return expired.isEmpty() && allowsMerge ? planner.planMerge() : expired;
+          if (!expired.isEmpty() || !allowsMerge) {
+            return expired;
+          }
+          List<SegmentRange> merged = planner.planMerge();
+          return merged.isEmpty()
+              ? ranges.stream().filter(isCompactionDue).limit(1).toList()
+              : merged;
         };
     List<SegmentRange> window = collectWindow(coverage, windowEndOffset, sealedLogAppendTime);
     List<SegmentRange> inputs = planRewrite.apply(window);

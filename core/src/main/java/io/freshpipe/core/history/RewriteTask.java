@@ -3,6 +3,7 @@ package io.freshpipe.core.history;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.TableSchema;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,16 +32,33 @@ final class RewriteTask implements SlicedTask<Segment> {
   private @Nullable Function<SegmentRange, PartitionKeys> importedKeys;
   private @Nullable SegmentWriter writer;
   private @Nullable RetentionSearch search;
+  private final TableCompaction compaction;
+  private @Nullable TableSearch tableSearch;
+
+  private record TableSearch(long sectionId, SupersededRecords superseded) {}
 
   private record RetentionSearch(long sectionId, RetainedRecords retained) {}
 
   RewriteTask(
       SegmentDirectory directory, List<SegmentRange> ranges, RetentionRules rules, long sequence) {
+    this(directory, ranges, rules, TableCompaction.NONE, sequence);
+  }
+
+  RewriteTask(
+      SegmentDirectory directory,
+      List<SegmentRange> ranges,
+      RetentionRules rules,
+      TableCompaction compaction,
+      long sequence) {
+    this.compaction = compaction;
+    compaction.laterRanges().forEach(range -> range.getSegment().pin());
     this.directory = directory;
     this.rules = rules;
     inputs = ranges;
     heapBytes =
-        ranges.stream()
+        Stream.concat(
+                ranges.stream(),
+                compaction.laterRanges().stream().limit(SupersededRecords.LATER_RANGES_PER_PASS))
             .map(RewriteHeap::estimateInput)
             .reduce(RewriteHeap.NONE, RewriteHeap::addInput)
             .getTotalBytes();
@@ -82,8 +100,14 @@ final class RewriteTask implements SlicedTask<Segment> {
       writer = new SegmentWriter(directory, name, /* isReplacement= */ true, selectKeys());
     } else if (search != null) {
       if (search.retained().runSearchStep()) {
-        startCopy(writer, search.sectionId(), search.retained(), Long.MIN_VALUE);
+        startCopy(writer, search.sectionId(), search.retained()::isKept, Long.MIN_VALUE);
         search = null;
+      }
+    } else if (tableSearch != null) {
+      if (tableSearch.superseded().runSearchStep()) {
+        startCopy(
+            writer, tableSearch.sectionId(), tableSearch.superseded()::isKept, Long.MIN_VALUE);
+        tableSearch = null;
       }
     } else if (!writer.runStep()) {
       Long sectionId = remainingSectionIds.pollFirst();
@@ -100,6 +124,7 @@ final class RewriteTask implements SlicedTask<Segment> {
                 .mapToLong(range -> range.getSegment().getSummary().erasureId())
                 .min()
                 .orElseThrow());
+        writer.setCompactedOffset(compaction.computeCompactedOffset(inputs));
         long maxPrefixTime = inputs.getLast().getSegment().getSummary().maxPrefixTime();
         return writer.publishSegment(maxLogAppendTime, maxLiveLogAppendTime, maxPrefixTime);
       }
@@ -116,7 +141,9 @@ final class RewriteTask implements SlicedTask<Segment> {
   @Override
   public void close() throws IOException {
     inputs.forEach(range -> range.getSegment().unpin());
-    try (SegmentWriter _ = writer) {
+    compaction.laterRanges().forEach(range -> range.getSegment().unpin());
+    try (SegmentWriter _ = writer;
+        SupersededRecords _ = tableSearch == null ? null : tableSearch.superseded()) {
       while (!files.isEmpty()) {
         files.removeLast().close();
       }
@@ -138,6 +165,19 @@ final class RewriteTask implements SlicedTask<Segment> {
   }
 
   private void startSection(SegmentWriter output, long sectionId) throws IOException {
+    TableSchema table = compaction.findTable(sectionId);
+    if (table != null) {
+      tableSearch =
+          new TableSearch(
+              sectionId,
+              new SupersededRecords(
+                  compaction,
+                  table,
+                  sectionId,
+                  name.lastOffset(),
+                  fields -> createScanners(sectionId, fields, true, Long.MIN_VALUE)));
+      return;
+    }
     RetentionRule rule = rules.selectRule(sectionId);
     RetainedRecords retained =
         new RetainedRecords(
@@ -156,12 +196,12 @@ final class RewriteTask implements SlicedTask<Segment> {
     if (hasExpiredRecords && rule.keepsExpiredRecords()) {
       search = new RetentionSearch(sectionId, retained);
     } else {
-      startCopy(output, sectionId, retained, rule.cutoffTime());
+      startCopy(output, sectionId, retained::isKept, rule.cutoffTime());
     }
   }
 
   private void startCopy(
-      SegmentWriter output, long sectionId, RetainedRecords retained, long minEventTime)
+      SegmentWriter output, long sectionId, Predicate<SortedRecords> isKept, long minEventTime)
       throws IOException {
     int fieldCount = findSections(sectionId).mapToInt(SectionSummary::fieldCount).max().orElse(0);
     List<SegmentScanner> scanners =
@@ -176,9 +216,7 @@ final class RewriteTask implements SlicedTask<Segment> {
         sectionId,
         isPurged ? rule : RetentionRule.KEEP_ALL,
         scanners,
-        importedKeys == null
-            ? retained::isKept
-            : createKeyFilter(sectionId, scanners, importedKeys));
+        importedKeys == null ? isKept : createKeyFilter(sectionId, scanners, importedKeys));
   }
 
   /** After a split, a parent's object may still have its child's keys. */

@@ -39,7 +39,8 @@ public record SectionQuery(
             .findSection(SegmentFormat.computeSectionId(streamId, entityId));
     return section == null
         ? 0
-        : BlockReader.estimateHeapBytes(section, fieldIndexes.length)
+        : BlockReader.estimateHeapBytes(
+                section, Math.min(fieldIndexes.length, section.fieldCount()))
             + bytesPerRecord * Math.min(section.recordCount(), SegmentFormat.MAX_BLOCK_RECORDS);
   }
 }

@@ -4,6 +4,7 @@ import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.WorkClass;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -133,21 +134,21 @@ final class SegmentMaintenance {
     RetentionRules rules = resources.getRetentionRules(context.catalog());
     boolean rewritesStubs = uploadsRewrites && getNanos() >= nextStubRewriteNanos;
     DamagedObjects damagedObjects = segments.getDirectory().getDamagedObjects();
-    rewriteSearch.restrictInputs(
+    Predicate<Segment> isInput =
         segment ->
             (segments.isCatalogCurrent() || !rules.hasExpiredRecords(segment))
                 && (uploadsRewrites || !segments.precedesAcceptedLoss(segment))
                 && (!segment.isStub()
                     || (rewritesStubs
                         && (!damagedObjects.containsObject(segment.findObject())
-                            || RewritePlanner.isOutputEmpty(segment, rules)))));
+                            || RewritePlanner.isOutputEmpty(segment, rules))));
+    rewriteSearch.restrictInputs(isInput);
+    Coverage coverage = segments.refreshCoverage();
+    TableCompaction compaction = TableCompaction.create(context);
+    rewriteSearch.selectCompactions(range -> compaction.isDue(range, coverage, isInput));
     List<SegmentRange> inputs =
         rewriteSearch.findInputs(
-            segments.refreshCoverage(),
-            rules,
-            logTimeMillis,
-            runtime.files().getReplacementBytes(),
-            !isDiskShort());
+            coverage, rules, logTimeMillis, runtime.files().getReplacementBytes(), !isDiskShort());
     if (inputs.isEmpty()) {
       return;
     }
@@ -155,7 +156,14 @@ final class SegmentMaintenance {
     tasks.submitTask(
         resources.getRewriteExecutor(),
         WorkClass.MAINTENANCE,
-        new RewriteTask(segments.getDirectory(), inputs, rules, segments.allocateSequence()),
+        new RewriteTask(
+            segments.getDirectory(),
+            inputs,
+            rules,
+            inputs.size() == 1
+                ? compaction.addLaterRanges(inputs.getFirst(), coverage, isInput)
+                : compaction,
+            segments.allocateSequence()),
         segment -> {
           rewriting = false;
           nextPlanningNanos = 0;

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param partitionCount the segment has exactly its partition's keys under this count; 0 for the
  *     count before the first split
  * @param erasureId all erasures through this id have been applied to the records
+ * @param compactedOffset no record through this offset supersedes one of the segment's tables; or 0
  */
 record SegmentSummary(
     long firstOffset,
@@ -29,9 +30,11 @@ record SegmentSummary(
     List<SectionSummary> sections,
     @Nullable Stub stub,
     int partitionCount,
-    long erasureId) {
+    long erasureId,
+    long compactedOffset) {
   private static final int PARTITION_COUNT_TAG = 1;
   private static final int ERASURE_ID_TAG = 2;
+  private static final int COMPACTED_OFFSET_TAG = 3;
 
   SegmentSummary(
       long firstOffset,
@@ -48,6 +51,7 @@ record SegmentSummary(
         maxPrefixTime,
         sections,
         null,
+        0,
         0,
         0);
   }
@@ -81,7 +85,8 @@ record SegmentSummary(
         sections.stream().map(mapper).toList(),
         stub,
         partitionCount,
-        erasureId);
+        erasureId,
+        compactedOffset);
   }
 
   SegmentSummary withStub(@Nullable Stub newStub) {
@@ -94,7 +99,8 @@ record SegmentSummary(
         sections,
         newStub,
         partitionCount,
-        erasureId);
+        erasureId,
+        compactedOffset);
   }
 
   SegmentSummary withPartitionCount(int newCount) {
@@ -107,7 +113,8 @@ record SegmentSummary(
         sections,
         stub,
         newCount,
-        erasureId);
+        erasureId,
+        compactedOffset);
   }
 
   SegmentSummary withErasureId(long newId) {
@@ -120,7 +127,22 @@ record SegmentSummary(
         sections,
         stub,
         partitionCount,
-        newId);
+        newId,
+        compactedOffset);
+  }
+
+  SegmentSummary withCompactedOffset(long newOffset) {
+    return new SegmentSummary(
+        firstOffset,
+        lastOffset,
+        maxLogAppendTime,
+        maxLiveLogAppendTime,
+        maxPrefixTime,
+        sections,
+        stub,
+        partitionCount,
+        erasureId,
+        newOffset);
   }
 
   void writeOptionalFields(ByteWriter writer) {
@@ -129,6 +151,9 @@ record SegmentSummary(
     }
     if (erasureId > 0) {
       writer.writeField(ERASURE_ID_TAG, () -> writer.writeVarLong(erasureId));
+    }
+    if (compactedOffset > 0) {
+      writer.writeField(COMPACTED_OFFSET_TAG, () -> writer.writeVarLong(compactedOffset));
     }
   }
 
@@ -144,6 +169,7 @@ record SegmentSummary(
           switch (tag) {
             case PARTITION_COUNT_TAG -> summary.withPartitionCount(field.readVarInt());
             case ERASURE_ID_TAG -> summary.withErasureId(field.readVarLong());
+            case COMPACTED_OFFSET_TAG -> summary.withCompactedOffset(field.readVarLong());
             default -> throw new MalformedDataException("the summary has the unknown field " + tag);
           };
     }

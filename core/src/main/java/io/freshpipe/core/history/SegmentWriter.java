@@ -26,6 +26,7 @@ final class SegmentWriter implements Closeable {
   private final RecordEraser eraser;
   private final boolean isReplacement;
   private long erasureId;
+  private long compactedOffset;
   private final PageEncoder pageEncoder = new PageEncoder();
   private final List<SectionSummary> sections = new ArrayList<>();
   private final List<ColumnBuilder> columnPool = new ArrayList<>();
@@ -140,6 +141,11 @@ final class SegmentWriter implements Closeable {
     erasureId = Math.max(erasureId, inputId);
   }
 
+  /** See {@link SegmentSummary#compactedOffset}. */
+  void setCompactedOffset(long offset) {
+    compactedOffset = offset;
+  }
+
   /** Does one step. Returns false if none remains, so that a section may start or the file end. */
   boolean runStep() throws IOException {
     if (output.flushChunk()) {
@@ -179,7 +185,8 @@ final class SegmentWriter implements Closeable {
                 maxPrefixTime,
                 List.copyOf(sections))
             .withPartitionCount(keys.partitionCount())
-            .withErasureId(erasureId);
+            .withErasureId(erasureId)
+            .withCompactedOffset(compactedOffset);
     directory.publishSegment(name, output.finishFile(summary, pageEncoder));
     return new Segment(directory, name, output.getPosition(), summary);
   }

@@ -1,11 +1,11 @@
 package io.freshpipe.core.history;
 
-import io.freshpipe.protocol.record.FieldValues;
+import io.freshpipe.protocol.record.StoredFields;
 import java.io.IOException;
 import java.util.Arrays;
 
 /** A cursor over records of one section, in order of key (unsigned bytes) and then offset. */
-interface SortedRecords extends FieldValues {
+interface SortedRecords extends StoredFields {
   boolean next() throws IOException;
 
   byte[] getKeyArray();
@@ -24,10 +24,8 @@ interface SortedRecords extends FieldValues {
 
   boolean isBackfill();
 
-  /** Returns a count from which on all fields are null. */
-  int getFieldCount();
-
   /** Returns a field's {@link ValueTag}. For a double, {@link #getLong} returns its bits. */
+  @Override
   int getTag(int fieldIndex);
 
   default boolean hasKey(byte[] key, int start, int length) {

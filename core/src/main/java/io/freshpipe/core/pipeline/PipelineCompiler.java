@@ -6,6 +6,7 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Catalog.DroppedVersion;
 import io.freshpipe.protocol.catalog.CatalogCodec;
 import io.freshpipe.protocol.catalog.FeatureGroup;
+import io.freshpipe.protocol.catalog.StreamExtensions;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies a pipeline file to a catalog. Pure and deterministic. */
 public final class PipelineCompiler {
+  static final String[] SECTION_NAMES = {"tables", "streams", "views"};
+
   private static final int MAX_STREAMS = 1024;
   private static final int MAX_VIEW_VERSIONS = 1024;
   private static final int MAX_CATALOG_BYTES = 1 << 20;
@@ -64,8 +67,11 @@ public final class PipelineCompiler {
   }
 
   private ApplyResult applyFile(String yaml) {
-    YamlValue.Section file =
-        YamlReader.readDocument(yaml, diagnostics).readSection("streams", "views");
+    YamlValue.Section file = YamlReader.readDocument(yaml, diagnostics).readSection(SECTION_NAMES);
+    diagnostics.runStep(
+        () ->
+            file.readEntries("tables", MAX_STREAMS)
+                .forEach(table -> diagnostics.runStep(() -> applyTable(table))));
     diagnostics.runStep(
         () ->
             file.readEntries("streams", MAX_STREAMS)
@@ -80,6 +86,7 @@ public final class PipelineCompiler {
     Catalog catalog = buildCatalog();
     ByteWriter encoded = new ByteWriter();
     CatalogCodec.write(catalog, encoded);
+    StreamExtensions.writeExtensions(catalog.streams(), encoded);
     if (streams.size() > MAX_STREAMS
         || views.size() > MAX_VIEW_VERSIONS
         || encoded.getSize() > MAX_CATALOG_BYTES) {
@@ -112,8 +119,28 @@ public final class PipelineCompiler {
         original.laterChanges());
   }
 
+  private void applyTable(YamlValue value) {
+    ApplyResult result = new TableCompiler(buildCatalog(), value, options).compile();
+    streams.clear();
+    streams.addAll(result.catalog().streams());
+    views.clear();
+    views.addAll(result.catalog().views());
+    groups.clear();
+    groups.addAll(result.catalog().groups());
+    nextViewId = result.catalog().nextViewId();
+    viewIds.addAll(result.viewIds());
+    changes.addAll(result.changes());
+  }
+
+  private static void requireNoTable(YamlValue value, Catalog catalog, String kind) {
+    if (catalog.findTable(value.getName()) != null) {
+      throw value.createError("a table has this name; give the " + kind + " another");
+    }
+  }
+
   private void applyStream(YamlValue value) {
     Catalog catalog = buildCatalog();
+    requireNoTable(value, catalog, "stream");
     StreamSchema stream = new StreamCompiler(catalog, value, options, diagnostics).compile();
     StreamSchema previous = catalog.findStream(stream.id());
     if (previous == null) {
@@ -174,6 +201,7 @@ public final class PipelineCompiler {
 
   private void applyView(YamlValue value) {
     Catalog catalog = buildCatalog();
+    requireNoTable(value, catalog, "view");
     int previousErrorCount = diagnostics.getErrorCount();
     ViewCompiler compiler = new ViewCompiler(catalog, value, diagnostics, Map.of());
     ViewDefinition view = compiler.compile();

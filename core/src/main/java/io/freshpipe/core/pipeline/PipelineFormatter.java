@@ -5,6 +5,7 @@ import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.LaterChanges;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamTopic;
+import io.freshpipe.protocol.catalog.TableSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
 import org.snakeyaml.engine.v2.schema.CoreSchema;
@@ -49,11 +51,29 @@ public final class PipelineFormatter {
   private static String formatFile(
       Catalog catalog, List<StreamSchema> streams, List<ViewDefinition> views) {
     Map<String, Object> file = new LinkedHashMap<>();
-    file.put("streams", mapByName(streams, StreamSchema::name, PipelineFormatter::describeStream));
+    Map<Boolean, List<StreamSchema>> streamsByIsTable =
+        streams.stream().collect(Collectors.partitioningBy(StreamSchema::isTable));
+    putUnless(
+        file,
+        "tables",
+        mapByName(
+            streamsByIsTable.getOrDefault(true, List.of()),
+            StreamSchema::name,
+            PipelineFormatter::describeTable),
+        Map.of());
+    file.put(
+        "streams",
+        mapByName(
+            streamsByIsTable.getOrDefault(false, List.of()),
+            StreamSchema::name,
+            PipelineFormatter::describeStream));
     putUnless(
         file,
         "views",
-        mapByName(views, ViewDefinition::name, view -> describeView(catalog, view)),
+        mapByName(
+            views.stream().filter(view -> !TableSchema.isTableView(view)).toList(),
+            ViewDefinition::name,
+            view -> describeView(catalog, view)),
         Map.of());
     return new Dump(DumpSettings.builder().setSchema(new CoreSchema()).setSplitLines(false).build())
         .dumpToString(file);
@@ -78,14 +98,31 @@ public final class PipelineFormatter {
     putUnless(keys, "sources", sources, List.of());
     putUnless(keys, "on_invalid", stream.rejectsInvalidBatch() ? "reject_batch" : "", "");
     putUnless(keys, "on_unknown_field", stream.rejectsUnknownFields() ? "reject" : "", "");
+    putUnless(keys, "topic", describeTopic(topic), Map.of());
+    return keys;
+  }
+
+  private static Object describeTable(StreamSchema stream) {
+    TableSchema table = Objects.requireNonNull(stream.table());
+    Map<String, Object> keys = new LinkedHashMap<>();
+    keys.put("key", TableSchema.getKeyField(stream).name());
+    keys.put("fields", describeFields(TableSchema.listRowFields(stream)));
+    putUnless(keys, "entity", Objects.requireNonNullElse(TableSchema.findEntity(stream), ""), "");
+    if (table.hasVersionField()) {
+      keys.put("version_field", stream.fields().get(table.versionFieldIndex()).name());
+    }
+    putUnless(keys, "topic", describeTopic(stream.getTopic()), Map.of());
+    return keys;
+  }
+
+  private static Object describeTopic(StreamTopic topic) {
     Map<String, Object> topicKeys = new LinkedHashMap<>();
     putUnless(topicKeys, "cluster", topic.cluster(), "");
     putUnless(topicKeys, "name", topic.name(), "");
     putUnless(
         topicKeys, "format", formatConstant(topic.format()), topicKeys.isEmpty() ? "json" : "");
     putUnless(topicKeys, "start", formatConstant(topic.start()), "earliest");
-    putUnless(keys, "topic", topicKeys, Map.of());
-    return keys;
+    return topicKeys;
   }
 
   private static Object describeView(Catalog catalog, ViewDefinition view) {

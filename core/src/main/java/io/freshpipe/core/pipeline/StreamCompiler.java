@@ -11,6 +11,7 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamSchema.Field;
 import io.freshpipe.protocol.catalog.StreamSchema.KeyBinding;
 import io.freshpipe.protocol.catalog.StreamTopic;
+import io.freshpipe.protocol.catalog.TableSchema;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges one stream of a pipeline file with the catalog's stream of that name, if there is one. */
 final class StreamCompiler {
-  private static final int MAX_FIELDS = 1024;
+  private static final int MAX_FIELDS = TableSchema.MAX_FIELD_COUNT;
   private static final int MAX_KEYS = 16;
   private static final int MAX_SOURCES = 256;
 
@@ -77,7 +78,7 @@ final class StreamCompiler {
   StreamSchema compile() {
     boolean hasValidFields = true;
     for (YamlValue field : section.readEntries("fields", MAX_FIELDS)) {
-      hasValidFields &= diagnostics.runStep(() -> addField(field));
+      hasValidFields &= diagnostics.runStep(() -> mergeField(field, addedTime, fields));
     }
     if (hasValidFields) {
       diagnostics.runStep(this::addKeys);
@@ -121,7 +122,8 @@ final class StreamCompiler {
             existing == null ? null : existing.retentionGrowth(),
             existing == null ? 0 : existing.minAcceptedTime(),
             existing == null ? null : existing.retentionSuspension(),
-            existing != null && existing.hasLoweredHorizon());
+            existing != null && existing.hasLoweredHorizon(),
+            null);
     YamlValue retention = section.findValue("retention");
     return retention == null
         ? stream
@@ -131,20 +133,7 @@ final class StreamCompiler {
   /** Returns the stream's topic, and makes it one of the sources. */
   private StreamTopic mergeTopic() {
     StreamTopic previous = existing == null ? StreamTopic.NONE : existing.getTopic();
-    YamlValue value = section.findValue("topic");
-    StreamTopic topic =
-        value == null
-            ? previous
-            : TopicCompiler.compileTopic(value, previous)
-                .withLoads(previous.loads())
-                .withEndTimes(previous.lastEndTime(), previous.ignoreEndTime());
-    if (!topic.getSourceName().equals(previous.getSourceName())) {
-      sources.remove(previous.getSourceName());
-    }
-    if (topic.hasReader()) {
-      sources.add(topic.getSourceName());
-    }
-    return topic;
+    return TopicCompiler.mergeTopic(section.findValue("topic"), previous, sources);
   }
 
   private boolean readRejectsUnknownFields() {
@@ -182,7 +171,8 @@ final class StreamCompiler {
     return current;
   }
 
-  private void addField(YamlValue value) {
+  /** Adds the field of {@code value} to {@code fields}, unless they have it. */
+  static void mergeField(YamlValue value, long addedTime, List<Field> fields) {
     Field field =
         new Field(value.getFieldName(), value.readEnum("type", FieldType.values()), addedTime);
     if (field.name().equalsIgnoreCase(ViewScopes.EVENT_TIME)) {
@@ -230,7 +220,7 @@ final class StreamCompiler {
     if (type != FieldType.STRING && type != FieldType.LONG) {
       throw value.createError("key field " + quoteText(fieldName) + " must be a string or a long");
     }
-    int entityId = resolveEntityId(entity);
+    int entityId = resolveEntityId(entity, catalog, keys);
     KeyBinding previous = existing == null ? null : existing.findKey(entityId);
     if (previous == null) {
       requireNoErasedEvents(value, entity, fieldIndex);
@@ -268,7 +258,8 @@ final class StreamCompiler {
     }
   }
 
-  private int resolveEntityId(String entity) {
+  /** {@code keys} are those that {@code catalog} does not have yet. */
+  static int resolveEntityId(String entity, Catalog catalog, List<KeyBinding> keys) {
     int maxEntityId = 0;
     for (KeyBinding key :
         Stream.concat(

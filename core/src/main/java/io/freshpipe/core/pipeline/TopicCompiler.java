@@ -5,10 +5,14 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamTopic;
 import io.freshpipe.protocol.catalog.StreamTopic.Format;
 import io.freshpipe.protocol.catalog.StreamTopic.Start;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Merges a stream's {@code topic} with the one in the catalog. */
 public final class TopicCompiler {
@@ -19,10 +23,12 @@ public final class TopicCompiler {
   /** Returns the topics of a pipeline file by stream name, or throws {@link PipelineException}. */
   public static Map<String, StreamTopic> readTopics(String yaml) {
     Map<String, StreamTopic> topics = new TreeMap<>();
-    for (YamlValue stream :
+    YamlValue.Section file =
         YamlReader.readDocument(yaml, new Diagnostics())
-            .readSection("streams", "views")
-            .readEntries("streams", Integer.MAX_VALUE)) {
+            .readSection(PipelineCompiler.SECTION_NAMES);
+    List<YamlValue> streams = new ArrayList<>(file.readEntries("streams", Integer.MAX_VALUE));
+    streams.addAll(file.readEntries("tables", Integer.MAX_VALUE));
+    for (YamlValue stream : streams) {
       for (YamlValue setting : stream.readEntries(Integer.MAX_VALUE)) {
         if (setting.getName().equals("topic") && !setting.isScalar()) {
           topics.put(stream.getName(), compileTopic(setting, StreamTopic.NONE));
@@ -30,6 +36,24 @@ public final class TopicCompiler {
       }
     }
     return topics;
+  }
+
+  /** Returns {@code previous} as {@code value} changes it, and makes it one of {@code sources}. */
+  static StreamTopic mergeTopic(
+      @Nullable YamlValue value, StreamTopic previous, Collection<String> sources) {
+    StreamTopic topic =
+        value == null
+            ? previous
+            : compileTopic(value, previous)
+                .withLoads(previous.loads())
+                .withEndTimes(previous.lastEndTime(), previous.ignoreEndTime());
+    if (!topic.getSourceName().equals(previous.getSourceName())) {
+      sources.remove(previous.getSourceName());
+    }
+    if (topic.hasReader() && !sources.contains(topic.getSourceName())) {
+      sources.add(topic.getSourceName());
+    }
+    return topic;
   }
 
   static StreamTopic compileTopic(YamlValue value, StreamTopic existing) {
@@ -72,8 +96,9 @@ public final class TopicCompiler {
   /** Returns the line that {@code apply} prints for a stream's new {@code topic}. */
   static String describeTopic(StreamSchema stream) {
     StreamTopic topic = stream.getTopic();
-    return "stream %s reads %s, and decodes Kafka records as %s"
+    return "%s %s reads %s, and decodes Kafka records as %s"
         .formatted(
+            stream.isTable() ? "table" : "stream",
             stream.name(),
             topic.hasReader()
                 ? "topic " + topic.name() + " of Kafka cluster " + topic.cluster()

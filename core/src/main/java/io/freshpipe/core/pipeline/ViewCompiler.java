@@ -142,9 +142,11 @@ final class ViewCompiler {
     StreamSchema stream = catalog.findStream(name);
     if (stream == null) {
       throw value.createError(
-          "unknown stream "
-              + quoteText(name)
-              + suggestName(name, catalog.streams().stream().map(StreamSchema::name).toList()));
+          "unknown stream " + quoteText(name) + suggestName(name, catalog.listStreamNames()));
+    }
+    if (stream.isTable()) {
+      throw value.createError(
+          name + " is a table; read it directly, or look its fields up in a stream");
     }
     if (stream.keys().stream().noneMatch(key -> key.entity().equals(entity))) {
       throw value.createError(

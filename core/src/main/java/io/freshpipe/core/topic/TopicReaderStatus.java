@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param expiredRecordCount the records that were skipped as past the stream's retention
  * @param problem why the reader proves no bound, or null
  * @param unusableSchemaId the missing or unusable schema for which a record waits, or null
+ * @param tombstoneCount the tombstones that a stream's reader has ignored since it started
+ * @param otherKeyCount the rows that a table's reader has met since then, whose record has another
+ *     key
  */
 public record TopicReaderStatus(
     String stream,
@@ -23,7 +26,9 @@ public record TopicReaderStatus(
     long loadRecordCount,
     long expiredRecordCount,
     @Nullable String problem,
-    @Nullable Integer unusableSchemaId) {
+    @Nullable Integer unusableSchemaId,
+    long tombstoneCount,
+    long otherKeyCount) {
   public TopicReaderStatus withProblem(String newProblem) {
     return withProblem(newProblem, null);
   }
@@ -39,6 +44,8 @@ public record TopicReaderStatus(
         loadRecordCount,
         expiredRecordCount,
         newProblem,
-        newUnusableSchemaId);
+        newUnusableSchemaId,
+        tombstoneCount,
+        otherKeyCount);
   }
 }

@@ -28,7 +28,7 @@ record SectionInput(ViewProgram program, SegmentRange range, int streamId, long 
         program.getFieldIndexes(streamId, getMaxEventTime(), evictionTime),
         program.computeMinEventTime(streamId, evictionTime),
         (minTime, maxTime) -> program.areTimesEquivalent(streamId, minTime, maxTime, evictionTime),
-        mayHaveExpiredRecords());
+        program.isTable() || mayHaveExpiredRecords());
   }
 
   /** Returns whether a feature selects some of the records by their log append times. */

@@ -86,6 +86,12 @@ public final class NodeInspector {
         .allMatch(replica -> replica.getLog().getEligibility() == LeaderEligibility.SERVING);
   }
 
+  public static long countHistoryRecords(Node node) {
+    return collectFromShards(node, shard -> shard.getReplicaSet().getReplicas()).stream()
+        .mapToLong(replica -> replica.getLog().getHistory().getRecordCount())
+        .sum();
+  }
+
   public static RaftGroup findGroup(Node node, int groupId) {
     return getOwner(node, groupId).getReplicaSet().findGroup(groupId);
   }

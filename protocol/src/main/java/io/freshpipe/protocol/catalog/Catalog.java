@@ -98,12 +98,17 @@ public record Catalog(
   }
 
   public Catalog withViews(List<ViewEntry> newViews) {
+    return withViews(newViews, groups, nextViewId);
+  }
+
+  public Catalog withViews(
+      List<ViewEntry> newViews, List<FeatureGroup> newGroups, int newNextViewId) {
     return new Catalog(
         streams,
         List.copyOf(newViews),
-        nextViewId,
+        newNextViewId,
         nextStreamId,
-        groups,
+        newGroups,
         droppedVersions,
         regrouping,
         erasures,
@@ -300,12 +305,40 @@ public record Catalog(
     StreamSchema stream = findStream(name);
     if (stream == null) {
       throw new IllegalArgumentException(
-          "unknown stream '"
-              + name
-              + "'; the streams are "
-              + streams.stream().map(StreamSchema::name).toList());
+          "unknown stream '" + name + "'; the streams are " + listStreamNames());
+    }
+    if (stream.isTable()) {
+      throw new IllegalArgumentException(TableSchema.describeUseAsStream(name));
     }
     return stream;
+  }
+
+  /** Returns the stream of a table, or null if {@code name} is none. */
+  public @Nullable StreamSchema findTable(String name) {
+    StreamSchema stream = findStream(name);
+    return stream != null && stream.isTable() ? stream : null;
+  }
+
+  /** Throws {@link IllegalArgumentException} if there is no such table. */
+  public StreamSchema requireTable(String name) {
+    StreamSchema table = findTable(name);
+    if (table == null) {
+      throw new IllegalArgumentException(
+          "unknown table '"
+              + name
+              + "'; the tables are "
+              + listTables().stream().map(StreamSchema::name).toList());
+    }
+    return table;
+  }
+
+  public List<StreamSchema> listTables() {
+    return streams.stream().filter(StreamSchema::isTable).toList();
+  }
+
+  /** Returns the names of the streams that are not a table's. */
+  public List<String> listStreamNames() {
+    return streams.stream().filter(stream -> !stream.isTable()).map(StreamSchema::name).toList();
   }
 
   /** Throws {@link IllegalArgumentException} if there is no such version. */
@@ -324,6 +357,10 @@ public record Catalog(
   /** Throws {@link IllegalArgumentException} unless the version is {@code READY}. */
   public ViewDefinition requireReadyView(String name, int version) {
     ViewEntry view = requireView(name, version);
+    if (TableSchema.isTableView(view.definition())) {
+      throw new IllegalArgumentException(
+          "'" + name + "' is a table, which keeps no past rows; look its fields up in a stream");
+    }
     if (view.state() != ViewState.READY) {
       throw new IllegalArgumentException(
           "version %d of view '%s' is %s, not READY"

@@ -61,6 +61,23 @@ public record CatalogDelta(
         base.getLaterChanges().equals(target.getLaterChanges()) ? null : target.getLaterChanges());
   }
 
+  public CatalogDelta withStreams(List<StreamSchema> newStreams) {
+    return new CatalogDelta(
+        newStreams,
+        removedStreamIds,
+        views,
+        removedViewIds,
+        groups,
+        droppedVersions,
+        mergedVersionIndexes,
+        nextViewId,
+        nextStreamId,
+        regrouping,
+        erasures,
+        evaluationRules,
+        laterChanges);
+  }
+
   public Catalog applyTo(Catalog base) {
     return new Catalog(
         KeyedLists.merge(base.streams(), streams, removedStreamIds, StreamSchema::id),

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param retentionSuspension null if no cold copy has been restored
  * @param hasLoweredHorizon whether wrong clocks have set a horizon, so that {@code firstHorizon}
  *     does not show the stream's age
+ * @param table null unless the stream is a table's, which needs feature level 5
  */
 public record StreamSchema(
     int id,
@@ -43,7 +44,8 @@ public record StreamSchema(
     @Nullable RetentionGrowth retentionGrowth,
     long minAcceptedTime,
     @Nullable RetentionSuspension retentionSuspension,
-    boolean hasLoweredHorizon) {
+    boolean hasLoweredHorizon,
+    @Nullable TableSchema table) {
   /** Creates a stream with the default options. */
   public StreamSchema(
       int id,
@@ -72,7 +74,8 @@ public record StreamSchema(
         null,
         0,
         null,
-        false);
+        false,
+        null);
   }
 
   /** Returns whether a field from {@code startIndex} on holds the event's id or time. */
@@ -122,47 +125,16 @@ public record StreamSchema(
   }
 
   public StreamSchema withFieldsAndKeys(List<Field> newFields, List<KeyBinding> newKeys) {
-    return new StreamSchema(
-        id,
-        name,
-        retentionMillis,
-        newFields,
-        newKeys,
-        eventIdField,
-        eventTimeField,
-        sources,
-        rejectsInvalidBatch,
-        retentionHorizon,
-        firstHorizon,
-        topic,
-        legacyOrder,
-        rejectsUnknownFields,
-        retentionGrowth,
-        minAcceptedTime,
-        retentionSuspension,
-        hasLoweredHorizon);
+    Copy copy = new Copy(this);
+    copy.fields = newFields;
+    copy.keys = newKeys;
+    return copy.toSchema();
   }
 
   public StreamSchema withSources(List<String> newSources) {
-    return new StreamSchema(
-        id,
-        name,
-        retentionMillis,
-        fields,
-        keys,
-        eventIdField,
-        eventTimeField,
-        List.copyOf(newSources),
-        rejectsInvalidBatch,
-        retentionHorizon,
-        firstHorizon,
-        topic,
-        legacyOrder,
-        rejectsUnknownFields,
-        retentionGrowth,
-        minAcceptedTime,
-        retentionSuspension,
-        hasLoweredHorizon);
+    Copy copy = new Copy(this);
+    copy.sources = List.copyOf(newSources);
+    return copy.toSchema();
   }
 
   /**
@@ -183,113 +155,45 @@ public record StreamSchema(
   }
 
   public StreamSchema withRetentionHorizon(long newHorizon) {
-    return new StreamSchema(
-        id,
-        name,
-        retentionMillis,
-        fields,
-        keys,
-        eventIdField,
-        eventTimeField,
-        sources,
-        rejectsInvalidBatch,
-        newHorizon,
-        firstHorizon == 0 ? newHorizon : firstHorizon,
-        topic,
-        legacyOrder,
-        rejectsUnknownFields,
-        retentionGrowth,
-        minAcceptedTime,
-        retentionSuspension,
-        hasLoweredHorizon);
+    Copy copy = new Copy(this);
+    copy.retentionHorizon = newHorizon;
+    copy.firstHorizon = firstHorizon == 0 ? newHorizon : firstHorizon;
+    return copy.toSchema();
   }
 
   public StreamSchema withLegacyOrder(LegacyOrder newOrder) {
-    return new StreamSchema(
-        id,
-        name,
-        retentionMillis,
-        fields,
-        keys,
-        eventIdField,
-        eventTimeField,
-        sources,
-        rejectsInvalidBatch,
-        retentionHorizon,
-        firstHorizon,
-        topic,
-        newOrder,
-        rejectsUnknownFields,
-        retentionGrowth,
-        minAcceptedTime,
-        retentionSuspension,
-        hasLoweredHorizon);
+    Copy copy = new Copy(this);
+    copy.legacyOrder = newOrder;
+    return copy.toSchema();
   }
 
   public StreamSchema withTopic(StreamTopic newTopic) {
-    return new StreamSchema(
-        id,
-        name,
-        retentionMillis,
-        fields,
-        keys,
-        eventIdField,
-        eventTimeField,
-        sources,
-        rejectsInvalidBatch,
-        retentionHorizon,
-        firstHorizon,
-        newTopic,
-        legacyOrder,
-        rejectsUnknownFields,
-        retentionGrowth,
-        minAcceptedTime,
-        retentionSuspension,
-        hasLoweredHorizon);
+    Copy copy = new Copy(this);
+    copy.topic = newTopic;
+    return copy.toSchema();
   }
 
   public StreamSchema withRejectsUnknownFields(boolean rejects) {
-    return new StreamSchema(
-        id,
-        name,
-        retentionMillis,
-        fields,
-        keys,
-        eventIdField,
-        eventTimeField,
-        sources,
-        rejectsInvalidBatch,
-        retentionHorizon,
-        firstHorizon,
-        topic,
-        legacyOrder,
-        rejects,
-        retentionGrowth,
-        minAcceptedTime,
-        retentionSuspension,
-        hasLoweredHorizon);
+    Copy copy = new Copy(this);
+    copy.rejectsUnknownFields = rejects;
+    return copy.toSchema();
   }
 
   public StreamSchema withRetention(long newRetentionMillis, @Nullable RetentionGrowth growth) {
-    return new StreamSchema(
-        id,
-        name,
-        newRetentionMillis,
-        fields,
-        keys,
-        eventIdField,
-        eventTimeField,
-        sources,
-        rejectsInvalidBatch,
-        retentionHorizon,
-        firstHorizon,
-        topic,
-        legacyOrder,
-        rejectsUnknownFields,
-        growth,
-        minAcceptedTime,
-        retentionSuspension,
-        hasLoweredHorizon);
+    Copy copy = new Copy(this);
+    copy.retentionMillis = newRetentionMillis;
+    copy.retentionGrowth = growth;
+    return copy.toSchema();
+  }
+
+  public StreamSchema withTable(TableSchema newTable) {
+    Copy copy = new Copy(this);
+    copy.table = newTable;
+    return copy.toSchema();
+  }
+
+  public boolean isTable() {
+    return table != null;
   }
 
   public StreamSchema withMinAcceptedTime(long time) {
@@ -326,25 +230,13 @@ public record StreamSchema(
       long newMinAcceptedTime,
       @Nullable RetentionSuspension suspension,
       boolean isLowered) {
-    return new StreamSchema(
-        id,
-        name,
-        retentionMillis,
-        fields,
-        keys,
-        eventIdField,
-        eventTimeField,
-        sources,
-        rejectsInvalidBatch,
-        horizon,
-        newFirstHorizon,
-        topic,
-        legacyOrder,
-        rejectsUnknownFields,
-        retentionGrowth,
-        Math.max(0, newMinAcceptedTime),
-        suspension,
-        isLowered);
+    Copy copy = new Copy(this);
+    copy.retentionHorizon = horizon;
+    copy.firstHorizon = newFirstHorizon;
+    copy.minAcceptedTime = Math.max(0, newMinAcceptedTime);
+    copy.retentionSuspension = suspension;
+    copy.hasLoweredHorizon = isLowered;
+    return copy.toSchema();
   }
 
   public ExpiredRecords getExpiredRecords() {
@@ -509,6 +401,66 @@ public record StreamSchema(
           newProgress,
           keepsEmptyValue,
           nextErasureId);
+    }
+  }
+
+  /** The components that can change, for the methods that return a changed stream. */
+  private static final class Copy {
+    private final StreamSchema original;
+    long retentionMillis;
+    List<Field> fields;
+    List<KeyBinding> keys;
+    List<String> sources;
+    long retentionHorizon;
+    long firstHorizon;
+    @Nullable StreamTopic topic;
+    @Nullable LegacyOrder legacyOrder;
+    boolean rejectsUnknownFields;
+    @Nullable RetentionGrowth retentionGrowth;
+    long minAcceptedTime;
+    @Nullable RetentionSuspension retentionSuspension;
+    boolean hasLoweredHorizon;
+    @Nullable TableSchema table;
+
+    Copy(StreamSchema original) {
+      this.original = original;
+      retentionMillis = original.retentionMillis;
+      fields = original.fields;
+      keys = original.keys;
+      sources = original.sources;
+      retentionHorizon = original.retentionHorizon;
+      firstHorizon = original.firstHorizon;
+      topic = original.topic;
+      legacyOrder = original.legacyOrder;
+      rejectsUnknownFields = original.rejectsUnknownFields;
+      retentionGrowth = original.retentionGrowth;
+      minAcceptedTime = original.minAcceptedTime;
+      retentionSuspension = original.retentionSuspension;
+      hasLoweredHorizon = original.hasLoweredHorizon;
+      table = original.table;
+    }
+
+    StreamSchema toSchema() {
+      return new StreamSchema(
+          original.id,
+          original.name,
+          retentionMillis,
+          fields,
+          keys,
+          original.eventIdField,
+          original.eventTimeField,
+          sources,
+          original.rejectsInvalidBatch,
+          retentionHorizon,
+          firstHorizon,
+          topic,
+          legacyOrder,
+          rejectsUnknownFields,
+          retentionGrowth,
+          minAcceptedTime,
+          retentionSuspension,
+          hasLoweredHorizon,
+          table);
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.freshpipe.protocol.message;
 
 import io.freshpipe.protocol.ClockSum;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.rejected.RejectedPage;
 import java.util.BitSet;
 import java.util.List;
@@ -33,6 +34,22 @@ public sealed interface Response {
     public Routing(
         long requestId, long clusterTimeMillis, @Nullable RoutingTable table, boolean confirmed) {
       this(requestId, clusterTimeMillis, table, confirmed, null);
+    }
+
+    /** Returns the streams of the table or of the delta. */
+    List<StreamSchema> listStreams() {
+      return table != null
+          ? table.catalog().streams()
+          : delta != null ? delta.catalog().streams() : List.of();
+    }
+
+    Routing withStreams(List<StreamSchema> streams) {
+      return new Routing(
+          requestId,
+          clusterTimeMillis,
+          table == null ? null : table.withCatalog(table.catalog().withStreams(streams)),
+          confirmed,
+          delta == null ? null : delta.withStreams(streams));
     }
 
     public Routing(long requestId, long clusterTimeMillis, @Nullable RoutingTable table) {

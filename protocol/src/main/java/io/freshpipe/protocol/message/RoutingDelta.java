@@ -5,6 +5,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.CatalogCodec;
 import io.freshpipe.protocol.catalog.CatalogDelta;
 import io.freshpipe.protocol.catalog.KeyedLists;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -51,6 +52,11 @@ public record RoutingDelta(
         catalog.applyTo(base.catalog()),
         history,
         newNodes.stream().map(Node::zone).toList());
+  }
+
+  RoutingDelta withStreams(List<StreamSchema> streams) {
+    return new RoutingDelta(
+        metadataVersion, nodes, removedNodeIds, partitions, catalog.withStreams(streams), history);
   }
 
   void writeTo(ByteWriter writer) {

@@ -51,6 +51,11 @@ public record RoutingTable(
         metadataVersion, nodes, replicas, indexNodes, catalog, newHistory, zones);
   }
 
+  RoutingTable withCatalog(Catalog newCatalog) {
+    return new RoutingTable(
+        metadataVersion, nodes, replicas, indexNodes, newCatalog, history, zones);
+  }
+
   public RoutingTable withZones(List<String> newZones) {
     return new RoutingTable(
         metadataVersion, nodes, replicas, indexNodes, catalog, history, newZones);

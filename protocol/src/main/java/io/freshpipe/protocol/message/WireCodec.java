@@ -4,6 +4,8 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.CatalogCodec;
+import io.freshpipe.protocol.catalog.StreamExtensions;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordOrigin;
 import io.freshpipe.protocol.rejected.RejectedPage;
@@ -85,6 +87,7 @@ public final class WireCodec {
   private static final int CONTEXT_LOAD_TAG = 4;
   private static final int FAILURE_LOAD_TAG = 2;
   private static final int ROUTING_UNCONFIRMED_TAG = 1;
+  private static final int ROUTING_STREAM_EXTENSIONS_TAG = 2;
   private static final int REPORT_KEY_COUNT_TAG = 1;
 
   private static final Stage[] STAGES = Stage.values();
@@ -426,6 +429,11 @@ public final class WireCodec {
     if (!routing.confirmed()) {
       writer.writeField(ROUTING_UNCONFIRMED_TAG, () -> {});
     }
+    List<StreamSchema> streams = routing.listStreams();
+    if (streams.stream().anyMatch(StreamExtensions::hasExtension)) {
+      writer.writeField(
+          ROUTING_STREAM_EXTENSIONS_TAG, () -> StreamExtensions.writeExtensions(streams, writer));
+    }
   }
 
   private static Response readRouting(long requestId, ByteReader reader) {
@@ -433,7 +441,11 @@ public final class WireCodec {
     RoutingTable table = reader.readBoolean() ? readRoutingTable(reader) : null;
     RoutingDelta delta = reader.readBoolean() ? RoutingDelta.readFrom(reader) : null;
     boolean isConfirmed = !reader.seekField(ROUTING_UNCONFIRMED_TAG);
-    return new Response.Routing(requestId, clusterTimeMillis, table, isConfirmed, delta);
+    Response.Routing routing =
+        new Response.Routing(requestId, clusterTimeMillis, table, isConfirmed, delta);
+    return reader.seekField(ROUTING_STREAM_EXTENSIONS_TAG)
+        ? routing.withStreams(StreamExtensions.readExtensions(routing.listStreams(), reader))
+        : routing;
   }
 
   private static void writeRequiredFields(Response response, ByteWriter writer) {

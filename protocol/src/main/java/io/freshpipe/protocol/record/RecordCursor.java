@@ -21,7 +21,7 @@ import java.util.Arrays;
  * <p>Records describe their own types, so the log and history need no catalog. Fields are decoded
  * on first access.
  */
-public final class RecordCursor implements FieldValues {
+public final class RecordCursor implements StoredFields {
   private static final byte[] NO_BYTES = new byte[0];
 
   private final ByteReader records = new ByteReader(NO_BYTES);
@@ -150,6 +150,7 @@ public final class RecordCursor implements FieldValues {
     return eventIdLength;
   }
 
+  @Override
   public int getFieldCount() {
     while (body.hasRemaining()) {
       decodeField();
@@ -158,6 +159,7 @@ public final class RecordCursor implements FieldValues {
   }
 
   /** Returns a field's {@link ValueTag}. */
+  @Override
   public int getTag(int fieldIndex) {
     while (fieldIndex >= decodedFieldCount) {
       if (!body.hasRemaining()) {

@@ -4,12 +4,15 @@ import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.client.InvalidInputException;
 import io.freshpipe.client.ParsedProperties;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamTopic.Format;
 import io.freshpipe.server.config.KafkaClusterConfig;
 import io.freshpipe.server.http.EventParser;
 import io.freshpipe.server.http.ParsedEvent;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -108,6 +111,35 @@ public final class ValueDecoder {
       return EncodedEvent.createInvalid(String.valueOf(e.getMessage()));
     } finally {
       heapCounter.accept(-countedBytes.get());
+    }
+  }
+
+  /**
+   * Returns the Avro string or integer after a schema id, or null if the schema is of another kind.
+   */
+  @Nullable Object decodeAvroPrimitive(StreamSchema stream, ByteBuffer value) {
+    Registry registry = registriesByCluster.get(stream.getTopic().cluster());
+    if (registry == null || stream.getTopic().format() != Format.AVRO) {
+      return null;
+    }
+    Schema.Type type =
+        registry.avro().getSchema(getSubject(stream), value.getInt(value.position() + 1)).getType();
+    int start = value.arrayOffset() + value.position() + PREFIX_BYTES;
+    int length = value.remaining() - PREFIX_BYTES;
+    // Avro's integers, and its strings' lengths, are zigzag varints.
+    ByteReader reader = new ByteReader(value.array(), start, length);
+    try {
+      return switch (type) {
+        case INT, LONG -> reader.readSignedVarLong();
+        case STRING -> {
+          int byteCount = Math.clamp(reader.readSignedVarLong(), -1, length);
+          yield new String(
+              value.array(), reader.skipBytes(byteCount), byteCount, StandardCharsets.UTF_8);
+        }
+        default -> null;
+      };
+    } catch (MalformedDataException _) {
+      throw new InvalidInputException("the record's key is no Avro " + type.getName());
     }
   }
 

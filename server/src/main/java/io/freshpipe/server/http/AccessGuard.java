@@ -59,7 +59,8 @@ final class AccessGuard {
     if (isQuery(method) || template.equals("/v1/context")) {
       return Role.READ;
     }
-    return method.equals(HttpMethod.POST) && template.startsWith("/v1/streams/{stream}/")
+    return (method.equals(HttpMethod.POST) && template.startsWith("/v1/streams/{stream}/"))
+            || template.startsWith("/v1/tables/{table}/rows")
         ? Role.WRITE
         : Role.ADMIN;
   }

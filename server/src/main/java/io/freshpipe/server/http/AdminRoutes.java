@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The routes that change the pipeline, the placement or a blocked replica. */
 final class AdminRoutes {
+  private static final String UNCONFIRMED_CATALOG_ERROR =
+      "the node cannot confirm its catalog with a metadata leader";
   private static final String VERSION_PATH = "/v1/views/{view}/versions/{version}";
 
   private final NodeGateway node;
@@ -63,6 +65,7 @@ final class AdminRoutes {
         HttpMethod.DELETE,
         "/v1/streams/{stream}",
         request -> submitCommand(new AdminCommand.DropStream(request.getString("stream"))));
+    router.addRoute(HttpMethod.DELETE, "/v1/tables/{table}", this::dropTable);
     router.addRoute(HttpMethod.DELETE, VERSION_PATH, createViewHandler(AdminCommand.Drop::new));
     router.addRoute(
         HttpMethod.POST,
@@ -86,6 +89,22 @@ final class AdminRoutes {
     router.addRoute(HttpMethod.POST, "/v1/partitions/{partition}/recover", this::recoverReplicas);
   }
 
+  /** A cluster that has no table may have a metadata leader that cannot decode the command. */
+  private CompletableFuture<ApiResponse> dropTable(ApiRequest request) {
+    String table = request.getString("table");
+    return node.hasCurrentCatalog()
+        .thenCompose(
+            isCurrent -> {
+              if (node.getCatalog().findTable(table) != null) {
+                return submitCommand(new AdminCommand.DropTable(table));
+              }
+              throw isCurrent
+                  ? ApiException.badRequest(
+                      "table " + Json.abbreviateText(table) + " does not exist")
+                  : ApiException.unavailable(UNCONFIRMED_CATALOG_ERROR);
+            });
+  }
+
   private CompletableFuture<ApiResponse> showPipeline(ApiRequest request) {
     int version =
         (int) request.getOptionalLong("version", 1, Integer.MAX_VALUE, Catalog.ACTIVE_VERSION);
@@ -95,8 +114,7 @@ final class AdminRoutes {
         .thenApplyAsync(
             isCurrent -> {
               if (!isCurrent) {
-                throw ApiException.unavailable(
-                    "the node cannot confirm its catalog with a metadata leader");
+                throw ApiException.unavailable(UNCONFIRMED_CATALOG_ERROR);
               }
               byte[] body =
                   formatPipeline(node.getCatalog(), view, version).getBytes(StandardCharsets.UTF_8);

@@ -4,6 +4,7 @@ import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.FreshpipeException;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.TableSchema;
 import io.freshpipe.protocol.message.RoutingTable;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +59,25 @@ public final class ClusterRouting {
             });
   }
 
+  /** Returns a table's stream, or fails with 404. */
+  static CompletableFuture<StreamSchema> getTableSchema(
+      NodeGateway node, FreshpipeClient client, String name) {
+    return getTable(
+            client,
+            routing -> {
+              StreamSchema table = routing.catalog().findTable(name);
+              return table != null && !node.getCatalog().isStreamDropped(table.id());
+            })
+        .thenApply(
+            routing -> {
+              try {
+                return routing.catalog().requireTable(name);
+              } catch (IllegalArgumentException e) {
+                throw ApiException.notFound(String.valueOf(e.getMessage()));
+              }
+            });
+  }
+
   private static @Nullable String findProblem(
       Catalog catalog, String name, @Nullable String source) {
     StreamSchema schema = catalog.findStream(name);
@@ -65,7 +85,10 @@ public final class ClusterRouting {
       return "unknown stream '"
           + Json.abbreviateText(name)
           + "'; the streams are "
-          + catalog.streams().stream().map(StreamSchema::name).toList();
+          + catalog.listStreamNames();
+    }
+    if (schema.isTable()) {
+      return TableSchema.describeUseAsStream(name);
     }
     return source == null || schema.sources().contains(source)
         ? null

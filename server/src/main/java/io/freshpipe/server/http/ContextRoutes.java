@@ -26,8 +26,10 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -52,7 +54,8 @@ final class ContextRoutes {
           "timeout_ms",
           "consistency",
           "session_token");
-  private static final List<String> READ_PROPERTIES = List.of("view", "key", "version", "features");
+  private static final List<String> READ_PROPERTIES =
+      List.of("view", "table", "key", "version", "features");
   private static final int MAX_TIMEOUT_MILLIS = 120_000;
 
   /** The usual heap of an answer's decoded values, for each byte of its encoded features. */
@@ -109,10 +112,10 @@ final class ContextRoutes {
     }
     DecisionEvent write =
         body.hasProperty("write") ? DecisionEvent.parseWrite(body, request.body()) : null;
-    List<KeyRead> reads =
-        body.getObjects("reads", Limits.MAX_READS_PER_DECISION, READ_PROPERTIES).stream()
-            .map(read -> parseRead(read, write != null))
-            .toList();
+    List<JsonObjectReader> readObjects =
+        body.getObjects("reads", Limits.MAX_READS_PER_DECISION, READ_PROPERTIES);
+    List<KeyRead> reads = readObjects.stream().map(read -> parseRead(read, write != null)).toList();
+    Set<String> tables = listTables(readObjects);
     String token = body.hasProperty("session_token") ? body.getString("session_token") : "";
     Session session = openSession(token);
     ReadOptions options =
@@ -123,7 +126,34 @@ final class ContextRoutes {
             + body.countValues("write")
             + reads.stream().mapToLong(read -> read.features().size()).sum();
     return bodies.holdValues(
-        request, valueCount, () -> startReads(request, write, reads, options, session));
+        request,
+        valueCount,
+        () ->
+            tables.isEmpty()
+                ? startReads(request, write, reads, options, session, tables)
+                : requireTables(tables)
+                    .thenCompose(_ -> startReads(request, write, reads, options, session, tables)));
+  }
+
+  private static Set<String> listTables(List<JsonObjectReader> reads) {
+    Set<String> tables = new HashSet<>(0);
+    for (JsonObjectReader read : reads) {
+      if (read.hasProperty("table")) {
+        if (read.hasProperty("view") || read.hasProperty("version")) {
+          throw ApiException.badRequest("a read with 'table' takes neither 'view' nor 'version'");
+        }
+        tables.add(read.getString("table"));
+      }
+    }
+    return tables;
+  }
+
+  private CompletableFuture<Void> requireTables(Set<String> tables) {
+    FreshpipeClient client = clients.selectClient();
+    return CompletableFuture.allOf(
+        tables.stream()
+            .map(table -> ClusterRouting.getTableSchema(node, client, table))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<ApiResponse> startReads(
@@ -131,7 +161,8 @@ final class ContextRoutes {
       @Nullable DecisionEvent write,
       List<KeyRead> reads,
       ReadOptions options,
-      Session session) {
+      Session session,
+      Set<String> tables) {
     if (!keyPermits.tryAcquire(reads.size())) {
       throw ApiException.unavailable(
           "the node is at its limit of "
@@ -144,7 +175,7 @@ final class ContextRoutes {
                 write == null
                     ? clients.selectClient().read(keys, options)
                     : decideOnEvent(request, write, keys, options))
-        .thenComposeAsync(context -> encodeOrRefuse(context, session), request.executor())
+        .thenComposeAsync(context -> encodeOrRefuse(context, session, tables), request.executor())
         .whenComplete((_, _) -> keyPermits.release(reads.size()));
   }
 
@@ -169,14 +200,15 @@ final class ContextRoutes {
   }
 
   /** An event may be stored, so an answer that cannot be encoded still has the write's result. */
-  CompletableFuture<ApiResponse> encodeOrRefuse(DecisionContext context, Session session) {
+  CompletableFuture<ApiResponse> encodeOrRefuse(
+      DecisionContext context, Session session, Set<String> tables) {
     return CompletableFuture.completedFuture(context)
-        .thenCompose(_ -> scheduleEncoding(context, session))
+        .thenCompose(_ -> scheduleEncoding(context, session, tables))
         .exceptionallyCompose(
             failure ->
                 mayBeStored(context) && failure.getCause() instanceof ApiException refusal
                     ? CompletableFuture.completedFuture(
-                        encodeContext(refuseReads(context, refusal), session, _ -> {}))
+                        encodeContext(refuseReads(context, refusal), session, tables, _ -> {}))
                     : CompletableFuture.failedFuture(failure));
   }
 
@@ -216,11 +248,11 @@ final class ContextRoutes {
 
   /** Encodes a large answer on a worker, so that it delays no other connection. */
   private CompletableFuture<ApiResponse> scheduleEncoding(
-      DecisionContext context, Session session) {
+      DecisionContext context, Session session, Set<String> tables) {
     int byteCount =
         context.results().stream().mapToInt(result -> result.features().getEncodedBytes()).sum();
     if (byteCount <= RequestBody.SMALL_BODY_BYTES) {
-      return CompletableFuture.completedFuture(encodeContext(context, session, _ -> {}));
+      return CompletableFuture.completedFuture(encodeContext(context, session, tables, _ -> {}));
     }
     long limitBytes = encodingBytes.computeLimitBytes();
     if (encodingBytes.addBytes(byteCount) > limitBytes) {
@@ -234,7 +266,8 @@ final class ContextRoutes {
             workers,
             reservation ->
                 CompletableFuture.supplyAsync(
-                    () -> encodeLargeContext(context, session, byteCount, reservation), workers),
+                    () -> encodeLargeContext(context, session, tables, byteCount, reservation),
+                    workers),
             () ->
                 CompletableFuture.failedFuture(
                     ApiException.unavailable(RequestMemory.TIMEOUT_REASON)))
@@ -244,11 +277,12 @@ final class ContextRoutes {
   private ApiResponse encodeLargeContext(
       DecisionContext context,
       Session session,
+      Set<String> tables,
       int featureBytes,
       RequestMemory.Reservation reservation) {
     try {
       reservation.addBytes(VALUE_BYTES_PER_BYTE * featureBytes);
-      return encodeContext(context, session, reservation::addBytes);
+      return encodeContext(context, session, tables, reservation::addBytes);
     } catch (RequestMemory.LimitException e) {
       throw ApiException.badRequest(String.valueOf(e.getMessage()));
     }
@@ -270,7 +304,7 @@ final class ContextRoutes {
             : List.of();
     try {
       return new KeyRead(
-              read.getString("view"),
+              read.getString(read.hasProperty("table") ? "table" : "view"),
               version,
               (String) parts.getFirst(),
               List.of(),
@@ -308,7 +342,7 @@ final class ContextRoutes {
   }
 
   private ApiResponse encodeContext(
-      DecisionContext context, Session session, LongConsumer heapCounter) {
+      DecisionContext context, Session session, Set<String> tables, LongConsumer heapCounter) {
     WriteResult write = context.write();
     // An error response has no write result, so it must mean that nothing was stored.
     boolean mayBeStored = mayBeStored(context);
@@ -343,17 +377,18 @@ final class ContextRoutes {
               for (ReadResult result : context.results()) {
                 metrics.recordRead(result.status().name());
                 result.stalenessBoundMillis().ifPresent(metrics::recordBound);
-                writeResult(json, result, write != null);
+                writeResult(json, result, write != null, tables.contains(result.view()));
               }
               json.writeEndArray();
             })
         .withReportsWrite(mayBeStored);
   }
 
-  static void writeResult(JsonGenerator json, ReadResult result, boolean hasWrite) {
+  static void writeResult(
+      JsonGenerator json, ReadResult result, boolean hasWrite, boolean isTable) {
     json.writeStartObject();
-    json.writeStringProperty("view", result.view());
-    if (result.version() != Catalog.ACTIVE_VERSION) {
+    json.writeStringProperty(isTable ? "table" : "view", result.view());
+    if (!isTable && result.version() != Catalog.ACTIVE_VERSION) {
       json.writeNumberProperty("version", result.version());
     }
     if (result.group().isEmpty()) {
@@ -375,6 +410,9 @@ final class ContextRoutes {
       json.writeNumberProperty("offset", result.offset());
       if (hasWrite) {
         json.writeBooleanProperty("has_request_fields", result.features().hasRequestFields());
+      }
+      if (result.features().isTableRow()) {
+        json.writeBooleanProperty("exists", result.exists());
       }
       json.writePOJOProperty("features", result.features().getValues());
       if (!result.features().getIncompleteFeatures().isEmpty()) {

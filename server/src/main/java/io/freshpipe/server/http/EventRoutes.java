@@ -22,7 +22,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
-/** The route that writes events. */
+/** The routes that write a stream's events and a table's rows. */
 final class EventRoutes {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -50,6 +50,38 @@ final class EventRoutes {
         "session_token",
         "source",
         "timeout_ms");
+    router.addRoute(
+        HttpMethod.POST,
+        "/v1/tables/{table}/rows",
+        this::writeRows,
+        "session_token",
+        "write_id",
+        "timeout_ms");
+    router.addRoute(
+        HttpMethod.DELETE,
+        "/v1/tables/{table}/rows/{key}",
+        this::writeRows,
+        "version",
+        "session_token",
+        "write_id",
+        "timeout_ms");
+  }
+
+  private CompletableFuture<ApiResponse> writeRows(ApiRequest request) {
+    Session session = ContextRoutes.openSession(request.findString("session_token"));
+    FreshpipeClient client = clients.selectClient();
+    return ClusterRouting.getTableSchema(node, client, request.getString("table"))
+        .thenCompose(
+            table ->
+                admitWrite(
+                    request,
+                    lease ->
+                        reserveAndWrite(client, table, Optional.empty(), request, session, lease)));
+  }
+
+  private static String getTargetName(ApiRequest request) {
+    return Objects.requireNonNullElseGet(
+        request.findString("table"), () -> request.getString("stream"));
   }
 
   private CompletableFuture<ApiResponse> writeEvents(ApiRequest request) {
@@ -101,7 +133,7 @@ final class EventRoutes {
   }
 
   private void recordResults(ApiRequest request, List<WriteResult> results, long startNanos) {
-    String stream = request.getString("stream");
+    String stream = getTargetName(request);
     String source = request.findString("source");
     if (source != null) {
       metrics.recordLateEvents(
@@ -126,7 +158,7 @@ final class EventRoutes {
 
   private void recordBlockedProducer(ApiRequest request, long startNanos, String reason) {
     failures.recordFailure(
-        request.getString("stream"),
+        getTargetName(request),
         Objects.requireNonNullElse(request.findString("source"), ""),
         request.body(),
         startNanos,
@@ -185,14 +217,15 @@ final class EventRoutes {
       RequestMemory.Measurement measurement) {
     try {
       var _ =
-          EventBatchParser.<Long>parseBatch(
-              request.body(),
-              measurement,
-              eventBytes -> {
-                measurement.releaseBytes();
-                return eventBytes;
-              },
-              parsed -> EventHeap.estimateBytes(encodeEvent(client, schema, parsed)));
+          new WriteTarget(schema, request)
+              .<Long>parseRequest(
+                  client,
+                  measurement,
+                  eventBytes -> {
+                    measurement.releaseBytes();
+                    return eventBytes;
+                  },
+                  EventHeap::estimateBytes);
     } catch (RequestMemory.LimitException e) {
       throw createTooLargeException(e);
     }
@@ -201,14 +234,6 @@ final class EventRoutes {
   private static ApiException createTooLargeException(RequestMemory.LimitException cause) {
     return new ApiException(
         HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, cause.getMessage() + "; no event was applied");
-  }
-
-  private static EncodedEvent encodeEvent(
-      FreshpipeClient client, StreamSchema schema, ParsedEvent parsed) {
-    return switch (parsed) {
-      case ParsedEvent.Invalid invalid -> EncodedEvent.createInvalid(invalid.error());
-      case ParsedEvent.Valid valid -> client.encode(schema.name(), valid.properties());
-    };
   }
 
   private CompletableFuture<ApiResponse> writeBatch(
@@ -220,12 +245,10 @@ final class EventRoutes {
       Optional<WriteAdmission.Lease> lease,
       RequestMemory.Reservation reservation) {
     Duration timeout = computeRemainingTimeout(request);
+    WriteTarget target = new WriteTarget(schema, request);
     List<EncodedEvent> events =
-        EventBatchParser.parseBatch(
-            request.body(),
-            reservation::addBytes,
-            EventHeap::estimateBytes,
-            parsed -> encodeEvent(client, schema, parsed));
+        target.parseRequest(
+            client, reservation::addBytes, EventHeap::estimateBytes, Function.identity());
     metrics.recordUnknownFields(
         schema.name(), events.stream().mapToLong(EncodedEvent::getUnknownFieldCount).sum());
     // A connection has one request at a time, and concurrent requests have no order.
@@ -245,7 +268,9 @@ final class EventRoutes {
         .thenApplyAsync(
             results -> {
               List<WriteResult> marked =
-                  sourceWrite == null ? results : sourceWrite.markLateEvents(results);
+                  sourceWrite == null
+                      ? target.checkResults(events, results)
+                      : sourceWrite.markLateEvents(results);
               recordResults(request, marked, startNanos);
               return encodeResults(schema.name(), marked, session, sourceWrite);
             },

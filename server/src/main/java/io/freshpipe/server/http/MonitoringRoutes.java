@@ -93,6 +93,7 @@ final class MonitoringRoutes {
       boolean includesKeys) {
     StatusEncoder.writeStatus(json, status, sources, includesKeys);
     StatusEncoder.writeRekeys(json, node.getCatalog());
+    StatusEncoder.writeTables(json, node.getCatalog());
     ErasureRoutes.writeUnfinishedErasures(json, node.getCatalog());
     RoutingTable table = ClusterRouting.findCachedTable(client);
     json.writeNumberProperty(

@@ -135,7 +135,10 @@ final class RejectedRoutes {
   }
 
   private CompletableFuture<StreamSchema> getStream(ApiRequest request) {
-    return ClusterRouting.getStream(node, client, request.getString("stream"), null);
+    String name = request.getString("stream");
+    return node.getCatalog().findTable(name) == null
+        ? ClusterRouting.getStream(node, client, name, null)
+        : ClusterRouting.getTableSchema(node, client, name);
   }
 
   private CompletableFuture<RejectedPage> queryMetadataGroup(RejectedQuery query) {

@@ -8,6 +8,7 @@ import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.RekeyProgress;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.TableSchema;
 import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Response;
@@ -86,6 +87,21 @@ final class StatusEncoder {
       json.writeNumberProperty("partition", load.partition());
       json.writeStringProperty("key", load.key());
       json.writeNumberProperty("records_per_second", Math.round(load.recordsPerSecond()));
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  /** A table's state is that of its entry in {@code views}. */
+  static void writeTables(JsonGenerator json, Catalog catalog) {
+    json.writeArrayPropertyStart("tables");
+    for (StreamSchema table : catalog.listTables()) {
+      json.writeStartObject();
+      json.writeStringProperty("name", table.name());
+      json.writeStringProperty("key", TableSchema.getKeyField(table).name());
+      json.writeStringProperty("entity", TableSchema.findEntity(table));
+      json.writeStringProperty(
+          "topic", table.getTopic().hasReader() ? table.getTopic().name() : null);
       json.writeEndObject();
     }
     json.writeEndArray();

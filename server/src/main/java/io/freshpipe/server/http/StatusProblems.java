@@ -199,6 +199,23 @@ final class StatusProblems {
     }
   }
 
+  private void addKeyProblems(TopicSummary topic) {
+    long tombstoneCount = topic.sumCounts(TopicReaderStatus::tombstoneCount);
+    if (tombstoneCount > 0) {
+      addProblem(
+          Severity.WARNING,
+          "Topic %s of stream %s has tombstones (%d so far), which a stream ignores; to keep each key's newest row, define it under 'tables'"
+              .formatted(topic.topic(), topic.stream(), tombstoneCount));
+    }
+    long otherKeyCount = topic.sumCounts(TopicReaderStatus::otherKeyCount);
+    if (otherKeyCount > 0) {
+      addProblem(
+          Severity.WARNING,
+          "Topic %s of table %s has records whose key is not their row's key field (%d so far), so their tombstones would not delete them"
+              .formatted(topic.topic(), topic.stream(), otherKeyCount));
+    }
+  }
+
   private void addTopics(ClusterStatus status) {
     Map<String, List<Integer>> nodeIdsByMessage = new TreeMap<>();
     for (ClusterStatus.Node node : status.nodes()) {
@@ -217,6 +234,7 @@ final class StatusProblems {
         (message, ids) ->
             addProblem(Severity.CRITICAL, message + " (" + formatIds("node", ids) + ")"));
     for (TopicSummary topic : TopicSummary.listSummaries(status)) {
+      addKeyProblems(topic);
       long loadedCount = topic.sumCounts(TopicReaderStatus::loadedRecordCount);
       long initialCount = topic.sumCounts(TopicReaderStatus::loadRecordCount);
       if (loadedCount < initialCount) {

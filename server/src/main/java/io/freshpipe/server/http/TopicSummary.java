@@ -63,6 +63,8 @@ record TopicSummary(String stream, String topic, List<TopicReaderStatus> readers
     json.writeNumberProperty("initial_record_count", sumCounts(TopicReaderStatus::loadRecordCount));
     json.writeNumberProperty(
         "expired_record_count", sumCounts(TopicReaderStatus::expiredRecordCount));
+    json.writeNumberProperty(
+        "ignored_tombstone_count", sumCounts(TopicReaderStatus::tombstoneCount));
     json.writeEndObject();
   }
 }

@@ -110,7 +110,10 @@ public record ClientBackend(
     ClusterMetadata current = metadata.get();
     RoutingTable table = ClusterRouting.findCachedTable(client);
     StreamSchema schema = current == null ? null : current.catalog().findStream(name);
-    return schema == null || table == null || table.catalog().findStream(schema.id()) == null
+    return schema == null
+            || schema.isTable()
+            || table == null
+            || table.catalog().findStream(schema.id()) == null
         ? null
         : schema;
   }

@@ -5,7 +5,6 @@ import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeEntry;
 import io.freshpipe.core.control.NodeState;
 import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -211,7 +210,7 @@ final class MetadataHandler {
       MetadataRequestData request, short version, Catalog catalog) {
     // Version 0 has no null array, and asks for all topics with an empty one.
     if (request.topics() == null || (version == 0 && request.topics().isEmpty())) {
-      return catalog.streams().stream().map(StreamSchema::name).toList();
+      return catalog.listStreamNames();
     }
     if (request.topics().stream().anyMatch(topic -> topic.name() == null)) {
       throw new ProtocolViolationException(
@@ -234,6 +233,9 @@ final class MetadataHandler {
   private static MetadataResponseTopic describeTopic(
       String name, Catalog catalog, Set<String> absentTopics, int leaderId) {
     MetadataResponseTopic topic = new MetadataResponseTopic().setName(name);
+    if (catalog.findTable(name) != null) {
+      return topic.setErrorCode(Errors.INVALID_TOPIC_EXCEPTION.code());
+    }
     if (catalog.findStream(name) == null) {
       // librdkafka fails the messages of an unknown topic, and this node's catalog may be outdated.
       Errors error =

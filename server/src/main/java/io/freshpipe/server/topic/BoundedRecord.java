@@ -11,16 +11,23 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A record of any message format, without its producer's key and headers. A value that exceeds
- * {@link #MAX_VALUE_BYTES} is replaced by a prefix.
+ * A record of any message format, without its producer's headers. A value that exceeds {@link
+ * #MAX_VALUE_BYTES} is replaced by a prefix.
  *
+ * @param key null also if it exceeds {@link #MAX_KEY_BYTES}
  * @param valueSize negative for a tombstone
  * @param readValue returns the given number of the value's first bytes
  */
 record BoundedRecord(
-    long offset, long timestamp, int sizeInBytes, int valueSize, IntFunction<ByteBuffer> readValue)
+    long offset,
+    long timestamp,
+    int sizeInBytes,
+    @Nullable ByteBuffer key,
+    int valueSize,
+    IntFunction<ByteBuffer> readValue)
     implements Record {
   static final int MAX_VALUE_BYTES = 16 << 20;
+  static final int MAX_KEY_BYTES = 4096;
   private static final int OVERSIZED_PREFIX_BYTES = 64 << 10;
   private static final Header OVERSIZED_HEADER = new RecordHeader("oversized", null);
 
@@ -48,17 +55,12 @@ record BoundedRecord(
 
   @Override
   public boolean hasKey() {
-    return false;
-  }
-
-  @Override
-  public @Nullable ByteBuffer key() {
-    return null;
+    return key != null;
   }
 
   @Override
   public int keySize() {
-    return -1;
+    return key == null ? -1 : key.remaining();
   }
 
   @Override

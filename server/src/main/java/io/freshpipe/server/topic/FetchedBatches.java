@@ -114,6 +114,7 @@ final class FetchedBatches {
                         record.offset(),
                         record.timestamp(),
                         record.sizeInBytes(),
+                        record.keySize() > BoundedRecord.MAX_KEY_BYTES ? null : record.key(),
                         record.valueSize(),
                         byteCount -> {
                           reserveBytes(byteCount);

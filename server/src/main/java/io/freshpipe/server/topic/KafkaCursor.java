@@ -88,7 +88,9 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
                 record.timestamp(),
                 record.value(),
                 BoundedRecord.isOversized(record),
-                advanceOffset(record.partition(), record.offset(), record.offset() + 1)));
+                advanceOffset(record.partition(), record.offset(), record.offset() + 1),
+                record.key(),
+                /* isTombstone= */ record.value() == null));
       }
     }
     fetch

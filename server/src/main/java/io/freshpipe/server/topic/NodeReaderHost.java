@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.InvalidInputException;
+import io.freshpipe.client.RowEncoder;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.Placement;
@@ -55,6 +56,7 @@ final class NodeReaderHost implements ReaderHost {
   private long unpaidNanos;
   private long unpaidBytes;
   private long parserBytes;
+  private @Nullable RowDecoder rowDecoder;
 
   NodeReaderHost(StreamSchema stream, TopicReaders.Services services) {
     this.stream = stream;
@@ -115,6 +117,27 @@ final class NodeReaderHost implements ReaderHost {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality") // Comparing all fields would cost more than decoding.
+  public RowDecoder.Row decodeRow(TopicCursor.Entry entry, RowEncoder.TopicOrigin origin) {
+    StreamSchema table = getCurrentStream();
+    if (rowDecoder == null || rowDecoder.getTable() != table) {
+      rowDecoder = new RowDecoder(table, decoder, client, this::countParserBytes);
+    }
+    parserBytes = 0;
+    unpaidNanos += entry.value() == null ? 0 : entry.value().length * DECODING_NANOS_PER_BYTE;
+    // A producer's clock must not keep later rows of other sources from replacing this one.
+    long timeMillis = Math.min(origin.timeMillis(), client.getClusterTimeMillis());
+    try {
+      return rowDecoder.decodeRecord(
+          entry.key(),
+          entry.value(),
+          new RowEncoder.TopicOrigin(origin.source(), origin.offset(), timeMillis));
+    } catch (InvalidInputException e) {
+      return new RowDecoder.Row(EncodedEvent.createInvalid(String.valueOf(e.getMessage())), false);
+    }
+  }
+
+  @Override
   public void prefetchSchema(byte[] value) {
     decoder.prefetchSchema(getCurrentStream(), ByteBuffer.wrap(value));
   }
@@ -130,10 +153,12 @@ final class NodeReaderHost implements ReaderHost {
       unpaidNanos += events.size() * RECORD_COST_NANOS;
       events.forEach(event -> unpaidBytes += event.getRecords().getFirst().bytes().length);
       Integer partition = events.getFirst().getRecords().getFirst().partition();
+      // A row's offset orders its copies, so it needs no resend window.
       WriteOptions options =
           WRITE_OPTIONS
               .withProducer(this)
-              .withSendTimes(index -> records.get(index).computeSendTime(nowMillis))
+              .withSendTimes(
+                  index -> stream.isTable() ? 0 : records.get(index).computeSendTime(nowMillis))
               .withKeyListener((_, _) -> progressingPartitions.add(partition));
       results.add(start.thenCompose(_ -> client.write(events, options)));
     }

@@ -1,6 +1,7 @@
 package io.freshpipe.server.topic;
 
 import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.RowEncoder;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.topic.TopicCommand;
@@ -23,6 +24,9 @@ interface ReaderHost {
 
   /** Throws {@link SchemaPendingException} if the call must be repeated. */
   EncodedEvent decodeValue(byte[] value);
+
+  /** Like {@link #decodeValue}, for a record or a tombstone of a table's topic. */
+  RowDecoder.Row decodeRow(TopicCursor.Entry entry, RowEncoder.TopicOrigin origin);
 
   /** Starts to fetch the schema that {@link #decodeValue} will need. */
   void prefetchSchema(byte[] value);

@@ -59,7 +59,9 @@ final class ReaderThread {
             0,
             0,
             null,
-            null);
+            null,
+            0,
+            0);
     FatalErrors.startThread(
         "topic-" + stream.id() + "-" + part.index(), FatalErrors::haltProcess, this::runReaders);
   }

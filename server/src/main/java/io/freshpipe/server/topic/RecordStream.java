@@ -11,10 +11,11 @@ import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.apache.kafka.common.utils.internals.CloseableIterator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decompresses a batch one record at a time. It skips keys and headers, and allocates a value only
- * on request.
+ * Decompresses a batch one record at a time. It skips large keys and all headers, and allocates a
+ * value only on request.
  */
 final class RecordStream implements CloseableIterator<Record> {
   private final DefaultRecordBatch batch;
@@ -47,9 +48,7 @@ final class RecordStream implements CloseableIterator<Record> {
       long timestampDelta = ByteUtils.readVarlong(input);
       unreadBytes = size - 1L - ByteUtils.sizeOfVarlong(timestampDelta);
       long offset = batch.baseOffset() + readVarint();
-      int keySize = Math.max(0, readVarint());
-      input.skipNBytes(keySize);
-      unreadBytes -= keySize;
+      ByteBuffer key = readKey();
       int valueSize = readVarint();
       if (Math.max(0, valueSize) > unreadBytes) {
         throw new IOException("the record at offset " + offset + " exceeds its size of " + size);
@@ -58,7 +57,7 @@ final class RecordStream implements CloseableIterator<Record> {
           batch.timestampType() == TimestampType.LOG_APPEND_TIME
               ? batch.maxTimestamp()
               : batch.baseTimestamp() + timestampDelta;
-      return new BoundedRecord(offset, timestamp, size, valueSize, this::readValue);
+      return new BoundedRecord(offset, timestamp, size, key, valueSize, this::readValue);
     } catch (IOException e) {
       throw createFailure(e);
     }
@@ -71,6 +70,18 @@ final class RecordStream implements CloseableIterator<Record> {
     } catch (IOException e) {
       throw createFailure(e);
     }
+  }
+
+  private @Nullable ByteBuffer readKey() throws IOException {
+    int keySize = readVarint();
+    unreadBytes -= Math.max(0, keySize);
+    if (keySize < 0 || keySize > BoundedRecord.MAX_KEY_BYTES) {
+      input.skipNBytes(keySize);
+      return null;
+    }
+    byte[] key = new byte[keySize];
+    input.readFully(key);
+    return ByteBuffer.wrap(key);
   }
 
   private int readVarint() throws IOException {

@@ -22,7 +22,29 @@ interface TopicCursor {
       long timestamp,
       byte @Nullable [] value,
       boolean isOversized,
-      boolean followsCompactedRecord) {}
+      boolean followsCompactedRecord,
+      byte @Nullable [] key,
+      boolean isTombstone) {
+    Entry(
+        int partition,
+        long nextOffset,
+        int leaderEpoch,
+        long timestamp,
+        byte @Nullable [] value,
+        boolean isOversized,
+        boolean followsCompactedRecord) {
+      this(
+          partition,
+          nextOffset,
+          leaderEpoch,
+          timestamp,
+          value,
+          isOversized,
+          followsCompactedRecord,
+          null,
+          false);
+    }
+  }
 
   /** Kafka no longer has the requested positions of some partitions. */
   final class MissingPositionException extends Exception {

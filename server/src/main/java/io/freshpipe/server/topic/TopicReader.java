@@ -1,6 +1,7 @@
 package io.freshpipe.server.topic;
 
 import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.RowEncoder;
 import io.freshpipe.client.routing.ReceivedBarrier;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicPosition;
@@ -36,6 +37,7 @@ final class TopicReader {
   private static final long IDLE_STORE_INTERVAL_MILLIS = TimeUnit.SECONDS.toMillis(30);
 
   private static final long IDLE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final String COMPACTION_LOSS = "were compacted unread";
   private static final Duration FETCH_TIMEOUT = Duration.ofMillis(10);
   private static final long BUSY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
@@ -68,12 +70,16 @@ final class TopicReader {
   private boolean hasSpace = true;
   private boolean hasUnacknowledgedLoad;
   private long loadEndTime;
+  private final boolean isTable;
+  private long tombstoneCount;
+  private long otherKeyCount;
 
   TopicReader(ReaderContext context, EndOffsetProber prober, TopicState startState, long nowNanos) {
     this.context = context;
     this.startState = startState;
     this.prober = prober;
     host = context.host();
+    isTable = host.getCurrentStream().isTable();
     loss = startState.loss();
     hasUnacknowledgedLoad =
         host.hasOpenLoad()
@@ -137,7 +143,9 @@ final class TopicReader {
             (partition, _) -> startState.getLoadRange(partition).countOffsetsBelow(Long.MAX_VALUE)),
         sumPartitions((_, position) -> position.expiredCount()),
         findProblem(stream, nowNanos),
-        loss == null ? findUnusableSchemaId() : null);
+        loss == null ? findUnusableSchemaId() : null,
+        tombstoneCount,
+        otherKeyCount);
   }
 
   private void pollEndOffsets(long nowNanos) {
@@ -201,6 +209,7 @@ final class TopicReader {
           pollCursor(
               context.cursor(),
               positions,
+              barriers.getReadBarrier(),
               record -> queue -> !queue.getGaps().containsKey(record.kafkaPartition()),
               nowNanos);
     }
@@ -219,6 +228,7 @@ final class TopicReader {
         pollCursor(
             context.gapCursor(),
             gapPositions,
+            ReceivedBarrier.NONE,
             record -> writer.selectRefilledQueues(queues, record),
             nowNanos);
     queues.forEach(queue -> queue.raiseGaps(gapPositions, positions));
@@ -228,10 +238,13 @@ final class TopicReader {
   /**
    * Queues the records at {@code cursorPositions} and advances those. Returns whether there were
    * any.
+   *
+   * @param precedingBarrier Kafka acknowledged none of the records before it
    */
   private boolean pollCursor(
       TopicCursor cursor,
       Map<Integer, TopicPosition> cursorPositions,
+      ReceivedBarrier precedingBarrier,
       Function<QueuedRecord, Predicate<PartitionQueue>> selectQueues,
       long nowNanos) {
     List<TopicCursor.Entry> entries = List.of();
@@ -239,7 +252,7 @@ final class TopicReader {
       entries =
           cursor.pollEntries(
               cursorPositions, barriers.hasUnreadInput() ? FETCH_TIMEOUT : Duration.ZERO);
-      if (entries.stream().anyMatch(entry -> entry.value() != null)) {
+      if (entries.stream().anyMatch(this::isInput)) {
         // The records may follow an apply that changed the stream's fields, format or topic.
         host.confirmCatalog();
       }
@@ -249,15 +262,15 @@ final class TopicReader {
           // An empty fetch has no leader epoch, without which no reader would notice a truncation.
           continue;
         }
-        if (entry.followsCompactedRecord()) {
+        if (entry.followsCompactedRecord() && !isTable) {
           recordLoss(
-              "records from offset %d of Kafka partition %d were compacted unread"
-                  .formatted(position.offset(), entry.partition()));
+              "records from offset %d of Kafka partition %d %s"
+                  .formatted(position.offset(), entry.partition(), COMPACTION_LOSS));
           gapEndOffsets.merge(entry.partition(), entry.nextOffset(), Math::max);
         }
         long expiredCount = position.expiredCount();
-        if (entry.value() != null) {
-          EncodedEvent event = decodeValue(entry, entry.value());
+        if (isInput(entry)) {
+          EncodedEvent event = decodeEntry(entry, position, precedingBarrier);
           pendingSchema = null;
           if (event.isExpired()) {
             expiredCount++;
@@ -269,10 +282,13 @@ final class TopicReader {
                     entry.timestamp(),
                     position,
                     barriers.getReadBarrier(),
-                    entry.value(),
+                    Objects.requireNonNullElse(
+                        entry.isTombstone() ? entry.key() : entry.value(), new byte[0]),
                     event);
             writer.addRecord(record, selectQueues.apply(record), nowNanos);
           }
+        } else if (entry.isTombstone()) {
+          tombstoneCount++;
         }
         cursorPositions.put(
             entry.partition(),
@@ -316,13 +332,35 @@ final class TopicReader {
     return new TopicCommand.Reset(context.key(), startState.topicId(), failedPositions, newOffsets);
   }
 
-  private EncodedEvent decodeValue(TopicCursor.Entry entry, byte[] value) {
+  private boolean isInput(TopicCursor.Entry entry) {
+    return entry.value() != null || (isTable && entry.isTombstone());
+  }
+
+  private EncodedEvent decodeRow(
+      TopicCursor.Entry entry, TopicPosition position, ReceivedBarrier precedingBarrier) {
+    long minTime = Math.max(precedingBarrier.barrier().clusterMillis(), position.minSendTime());
+    RowDecoder.Row row =
+        host.decodeRow(
+            entry,
+            new RowEncoder.TopicOrigin(
+                RowDecoder.computeSource(
+                    startState.topicId(), entry.partition(), position.resetCount()),
+                entry.nextOffset() - 1,
+                Math.max(entry.timestamp(), minTime)));
+    otherKeyCount += row.hasOtherKey() ? 1 : 0;
+    return row.event();
+  }
+
+  private EncodedEvent decodeEntry(
+      TopicCursor.Entry entry, TopicPosition position, ReceivedBarrier precedingBarrier) {
     if (entry.isOversized()) {
       return EncodedEvent.createInvalid(
           "the value exceeds the limit of " + BoundedRecord.MAX_VALUE_BYTES + " bytes");
     }
     try {
-      return host.decodeValue(value);
+      return isTable
+          ? decodeRow(entry, position, precedingBarrier)
+          : host.decodeValue(Objects.requireNonNull(entry.value()));
     } catch (SchemaPendingException e) {
       return e.createInvalidEventOrThrow(acceptedSchemaIds);
     }
@@ -440,9 +478,13 @@ final class TopicReader {
     }
     if (loss != null) {
       return loss
-          + "; backfill the missing events, then run 'freshpipe accept-loss "
+          + (isTable ? "; load the missing rows" : "; backfill the missing events")
+          + ", then run 'freshpipe accept-loss "
           + stream
-          + "'";
+          + "'"
+          + (loss.contains(COMPACTION_LOSS)
+              ? "; to read a compacted topic, define it under 'tables'"
+              : "");
     }
     if (pendingSchema != null) {
       return "a record waits, since "

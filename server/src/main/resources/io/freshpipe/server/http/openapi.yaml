@@ -36,6 +36,55 @@ paths:
               schema: {anyOf: [{$ref: "#/components/schemas/WriteAnswer"}, {$ref: "#/components/schemas/Error"}]}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/tables/{table}/rows:
+    post:
+      operationId: writeRows
+      summary: Replaces whole rows, and answers for each in the same order.
+      parameters:
+        - {name: table, in: path, required: true, schema: {type: string}}
+        - {name: session_token, in: query, schema: {type: string}, description: A token that the reply's token must cover.}
+        - {name: write_id, in: query, schema: {type: string, pattern: "^[A-Za-z0-9_-]{1,64}$"}, description: A random id. The same request with the same id has no further effect for 2 minutes.}
+        - {name: timeout_ms, in: query, schema: {type: integer, minimum: 1, maximum: 5000, default: 5000}, description: The time after which a row is UNKNOWN.}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, maxItems: 100000, items: {type: object, additionalProperties: true}}
+          application/jsonl:
+            schema: {type: string}
+      responses:
+        "200":
+          description: One result for each row. Check every status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WriteAnswer"}}}
+        "503":
+          description: A row is UNKNOWN, so resend the request with its write_id. A node at one of its limits answers with only an `error`.
+          content:
+            application/json:
+              schema: {anyOf: [{$ref: "#/components/schemas/WriteAnswer"}, {$ref: "#/components/schemas/Error"}]}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tables/{table}/rows/{key}:
+    delete:
+      operationId: deleteRow
+      summary: Deletes a row, and answers with one result.
+      parameters:
+        - {name: table, in: path, required: true, schema: {type: string}}
+        - {name: key, in: path, required: true, schema: {type: string}}
+        - {name: version, in: query, schema: {type: integer, format: int64}, description: Required exactly if the table has a version_field.}
+        - {name: session_token, in: query, schema: {type: string}, description: A token that the reply's token must cover.}
+        - {name: write_id, in: query, schema: {type: string, pattern: "^[A-Za-z0-9_-]{1,64}$"}, description: A random id. The same request with the same id has no further effect for 2 minutes.}
+        - {name: timeout_ms, in: query, schema: {type: integer, minimum: 1, maximum: 5000, default: 5000}, description: The time after which a row is UNKNOWN.}
+      responses:
+        "200":
+          description: One result for each row. Check every status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WriteAnswer"}}}
+        "503":
+          description: A row is UNKNOWN, so resend the request with its write_id. A node at one of its limits answers with only an `error`.
+          content:
+            application/json:
+              schema: {anyOf: [{$ref: "#/components/schemas/WriteAnswer"}, {$ref: "#/components/schemas/Error"}]}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/streams/{stream}/sources/{source}/barrier:
     get:
       operationId: getSourceBarrier
@@ -554,6 +603,16 @@ paths:
         "200": {$ref: "#/components/responses/CommandResult"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/tables/{table}:
+    delete:
+      operationId: dropTable
+      summary: Deletes a table and its rows.
+      parameters:
+        - {name: table, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/CommandResult"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/views/{view}:
     delete:
       operationId: dropView
@@ -807,10 +866,11 @@ components:
           maxItems: 1000
           items:
             type: object
-            required: [view]
+            description: A read names either a view or a table.
             additionalProperties: false
             properties:
               view: {type: string}
+              table: {type: string}
               key:
                 description: >-
                   An integer means its decimal text. For a view with group_by, an array of the entity's key and each
@@ -854,9 +914,11 @@ components:
 
     ReadResult:
       type: object
-      required: [view, key, status]
+      required: [key, status]
       properties:
-        view: {type: string}
+        view: {type: string, description: Absent if the read names a table.}
+        table: {type: string}
+        exists: {type: boolean, description: "Whether a table has the row. If not, all features are null."}
         version: {type: integer}
         key: {type: [string, array, "null"], items: {type: [string, integer, number, boolean, "null"]}}
         status: {$ref: "#/components/schemas/ReadStatus"}
@@ -911,6 +973,16 @@ components:
             properties:
               state: {type: string}
               count: {type: integer, format: int64}
+        tables:
+          description: Each table also has an entry in views, with its state.
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              key: {type: string, description: The key field.}
+              entity: {type: [string, "null"]}
+              topic: {type: [string, "null"]}
         rekeys:
           description: The added keys whose history is being copied.
           type: array
@@ -946,6 +1018,7 @@ components:
               loaded_record_count: {type: integer, format: int64, description: The offsets of the initial load that are read.}
               initial_record_count: {type: integer, format: int64, description: The offsets of the initial load.}
               expired_record_count: {type: integer, format: int64, description: The records that were skipped as past the stream's retention.}
+              ignored_tombstone_count: {type: integer, format: int64, description: The tombstones that a stream's readers have met since they started.}
         warning: {$ref: "#/components/schemas/StatusWarning"}
         problems:
           type: array

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -113,7 +114,9 @@ class ContextHeapTest {
         new WriteResult(WriteStatus.ACCEPTED, 1, Map.of("card", 2L), null, false, false, 0);
 
     ApiResponse response =
-        routes.encodeOrRefuse(new DecisionContext(List.of(result), 0, write), new Session()).join();
+        routes
+            .encodeOrRefuse(new DecisionContext(List.of(result), 0, write), new Session(), Set.of())
+            .join();
 
     JsonNode body = Json.MAPPER.readTree(response.body());
     assertThat(response.reportsWrite()).isTrue();

@@ -176,7 +176,8 @@ class PipelineChangeTest {
             null,
             0,
             null,
-            false);
+            false,
+            null);
     return new Catalog(List.of(stream), List.of(), 1);
   }
 }

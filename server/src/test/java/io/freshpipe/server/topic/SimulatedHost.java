@@ -2,6 +2,7 @@ package io.freshpipe.server.topic;
 
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.EventEncoder;
+import io.freshpipe.client.RowEncoder;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.control.ClusterMetadata;
@@ -186,6 +187,11 @@ final class SimulatedHost implements ReaderHost {
         }
       }
     }
+  }
+
+  @Override
+  public RowDecoder.Row decodeRow(TopicCursor.Entry entry, RowEncoder.TopicOrigin origin) {
+    throw new UnsupportedOperationException("the simulated topic feeds a stream");
   }
 
   @Override

@@ -47,9 +47,9 @@ function describeLookup({ read, sentTime, sentDate, answer }) {
   ]);
   return [
     createElement("p", { ariaLive: "off" }, createAgeBadge(result, sentTime), key),
-    createNote(`Read at ${sentDate.toLocaleTimeString()} · bound ${bound} · v${result.version} · offset ${result.offset}`),
+    createNote(`Read at ${sentDate.toLocaleTimeString()} · bound ${bound} · ${"exists" in result ? "table" : `v${result.version}`} · offset ${result.offset}`),
     result.warning ? createNote(result.warning) : "",
-    createTable(["Feature", "Value"], rows),
+    result.exists === false ? createNote("The table has no row with this key.") : createTable(["Feature", "Value"], rows),
   ];
 }
 

@@ -91,9 +91,10 @@ async function refreshPage() {
     await loadMissedSamples();
     renderSummary(status, usedSources, metrics);
     renderHeatMap(status.partitions.map((partition) => applySourceAge(partition, usedSources)));
-    renderViews(status.views);
+    const isTable = (view) => status.tables?.some((table) => table.name === view.name);
+    renderViews(status.views.map((view) => ({ ...view, isTable: isTable(view) })));
     renderViewChoices(status.views);
-    renderVersionChoices(status.views);
+    renderVersionChoices(status.views.filter((view) => !isTable(view)));
     renderActivity(status);
     renderNodes(status.nodes);
     renderSources(sources);

@@ -10,7 +10,7 @@ function createViewNote(view, note) {
 }
 
 function createViewRow(view) {
-  const name = createElement("span", {}, view.name, createElement("small", {}, `v${view.version}${view.active ? " · active" : ""}`));
+  const name = createElement("span", {}, view.name, createElement("small", {}, view.isTable ? "table" : `v${view.version}${view.active ? " · active" : ""}`));
   if (view.state === "READY" || view.state === "FAILED") {
     return [name, createState(view.state), "", formatCount(view.replayed_event_count), "", "", createViewNote(view, view.error ?? "")];
   }

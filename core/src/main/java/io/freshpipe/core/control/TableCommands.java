@@ -1,0 +1,44 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.core.control.AdminResult.Status;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import org.jspecify.annotations.Nullable;
+
+/** The effects of commands on tables, whose stream and view change only together. */
+final class TableCommands {
+  private TableCommands() {}
+
+  /** Returns the refusal of a command that names a table as a stream or view, or null. */
+  static @Nullable CommandEffect refuseCommand(AdminCommand command, Catalog catalog) {
+    String name =
+        switch (command) {
+          case AdminCommand.ViewCommand viewCommand -> viewCommand.view();
+          case AdminCommand.DropView drop -> drop.view();
+          case AdminCommand.DropStream drop -> drop.stream();
+          default -> null;
+        };
+    return name == null || catalog.findTable(name) == null
+        ? null
+        : CommandEffect.changeNothing(
+            Status.BAD_REQUEST,
+            "%s is a table, which has no versions to manage; 'freshpipe drop --table %1$s' deletes it"
+                .formatted(name));
+  }
+
+  static CommandEffect dropTable(String name, Catalog catalog) {
+    StreamSchema table = catalog.findTable(name);
+    if (table == null) {
+      return CommandEffect.changeNothing(Status.BAD_REQUEST, "table " + name + " does not exist");
+    }
+    return CommandEffect.changeCatalog(
+        "table " + name + " is dropped",
+        catalog
+            .withViews(
+                catalog.views().stream()
+                    .filter(view -> !view.definition().name().equals(name))
+                    .toList())
+            .withStreams(
+                catalog.streams().stream().filter(other -> other.id() != table.id()).toList()));
+  }
+}

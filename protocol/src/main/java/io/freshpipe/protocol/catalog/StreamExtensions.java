@@ -1,0 +1,63 @@
+package io.freshpipe.protocol.catalog;
+
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The parts of streams that {@link CatalogCodec} omits, since a client of release 0.4.0 could not
+ * skip them there. For each stream that has any: its id, and delimited optional fields.
+ */
+public final class StreamExtensions {
+  private static final int TABLE_TAG = 1;
+
+  private StreamExtensions() {}
+
+  public static boolean hasExtension(StreamSchema stream) {
+    return stream.isTable();
+  }
+
+  public static void writeExtensions(List<StreamSchema> streams, ByteWriter output) {
+    output.writeList(
+        streams.stream().filter(StreamExtensions::hasExtension).toList(),
+        stream -> {
+          output.writeVarLong(stream.id());
+          int start = output.beginDelimited();
+          writeFields(stream, output);
+          output.endDelimited(start);
+        });
+  }
+
+  /** Returns {@code streams} with their extensions, or throws {@link MalformedDataException}. */
+  public static List<StreamSchema> readExtensions(List<StreamSchema> streams, ByteReader input) {
+    Map<Integer, StreamSchema> streamsById = new LinkedHashMap<>();
+    streams.forEach(stream -> streamsById.put(stream.id(), stream));
+    for (int remainingCount = input.readVarInt(); remainingCount > 0; remainingCount--) {
+      int streamId = input.readVarInt();
+      StreamSchema stream = streamsById.get(streamId);
+      if (stream == null) {
+        throw new MalformedDataException("an extension has the unknown stream id " + streamId);
+      }
+      int outerLimit = input.beginDelimited();
+      streamsById.put(streamId, readFields(stream, input));
+      input.endDelimited(outerLimit);
+    }
+    return List.copyOf(streamsById.values());
+  }
+
+  private static void writeFields(StreamSchema stream, ByteWriter output) {
+    TableSchema table = stream.table();
+    if (table != null) {
+      output.writeField(TABLE_TAG, () -> output.writeVarLong(table.versionFieldIndex()));
+    }
+  }
+
+  private static StreamSchema readFields(StreamSchema stream, ByteReader input) {
+    return input.seekField(TABLE_TAG)
+        ? stream.withTable(new TableSchema(input.readVarInt()))
+        : stream;
+  }
+}
