@@ -217,6 +217,11 @@ public final class BackgroundScheduler implements TaskExecutor {
     return liveTasks.isEmpty() ? 0 : nowNanos - liveTasks.getFirst().submittedNanos;
   }
 
+  /** Returns the CPUs that replays may use now. */
+  public double getAllowedWorkers() {
+    return allowance.workers();
+  }
+
   NodeClock getClock() {
     return clock;
   }

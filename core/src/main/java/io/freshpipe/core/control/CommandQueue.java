@@ -112,7 +112,7 @@ final class CommandQueue {
       String lag =
           command.request.command() instanceof AdminCommand.FinalizeUpgrade
               ? describeSilentNodes(metadata, command.receivedNanos, nowNanos)
-              : findPromotionLag(command.request.command(), metadata.catalog());
+              : findLag(command.request.command(), metadata.catalog());
       if (lag == null
           && timeMillis == 0
           && command.request.command() instanceof AdminCommand.FinalizeUpgrade) {
@@ -165,6 +165,12 @@ final class CommandQueue {
     return silentIds.isEmpty()
         ? null
         : "nodes " + silentIds + " do not answer; start them, or drain them";
+  }
+
+  private @Nullable String findLag(AdminCommand command, Catalog catalog) {
+    return command instanceof AdminCommand.Drop drop
+        ? DropCheck.findWaitReason(drop, catalog, tracker.getReports())
+        : findPromotionLag(command, catalog);
   }
 
   /** Returns why a promotion must wait for its version's groups to catch up, or null. */

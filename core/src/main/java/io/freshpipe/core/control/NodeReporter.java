@@ -278,7 +278,9 @@ final class NodeReporter {
     for (NodeReport.View view : report.views()) {
       ViewEntry entry = catalog.findView(view.viewId());
       Regrouping regrouping = catalog.regrouping();
+      // A READY group has a throttle reason only while the node repairs it.
       if ((entry != null && entry.state() != ViewState.READY)
+          || view.throttleReason() != null
           || (regrouping != null && regrouping.group().id() == view.viewId())) {
         views.add(view);
       }

@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
@@ -10,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,12 +20,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A stored report may predate a restart of its node. So when the stored reports show a version
  * as served everywhere, the leader starts a new round, and decides from the reports that answer it.
+ *
+ * <p>Once two replicas of each partition serve a version, the third ones have a grace period. They
+ * then follow as a repair. See journal/starved-replicas.md.
  */
 final class ReadinessTracker {
   private static final int MIN_SERVING_REPLICA_COUNT = 2;
 
   /** Each delta sends the whole catalog to every node and client, so versions share one. */
   private static final long DELTA_INTERVAL_PER_VERSION_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private static final long MIN_GRACE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The grace period is at least this fraction of the replay's time. */
+  private static final double GRACE_FRACTION = 0.1;
+
+  private static final long NO_GRACE = Long.MAX_VALUE;
 
   private final NodeTracker tracker;
   private final ReplayProgress progress;
@@ -32,10 +44,31 @@ final class ReadinessTracker {
   private long nextCheckNanos = Long.MIN_VALUE;
 
   private static final class Check {
-    // A scan starts where the last one stopped, so an unfinished replay costs one lookup a tick.
-    int unfinishedPartition;
+    final long startNanos;
+    final PartitionScan allReplicas = new PartitionScan();
+    final PartitionScan twoReplicas = new PartitionScan();
+    long graceEndNanos = NO_GRACE;
     // The round that must confirm the version, or 0.
     long confirmationRound;
+
+    Check(long startNanos) {
+      this.startNanos = startNanos;
+    }
+  }
+
+  /** Starts where it last stopped, so an unfinished replay costs one lookup a tick. */
+  private static final class PartitionScan {
+    private int partition;
+
+    boolean matchesAll(int partitionCount, IntPredicate condition) {
+      for (int i = 0; i < partitionCount; i++) {
+        if (!condition.test(partition)) {
+          return false;
+        }
+        partition = (partition + 1) % partitionCount;
+      }
+      return true;
+    }
   }
 
   ReadinessTracker(NodeTracker tracker, ReplayProgress progress, LongSupplier roundStarter) {
@@ -106,24 +139,58 @@ final class ReadinessTracker {
 
   /** Returns whether fresh reports show that every partition serves the group {@code viewId}. */
   boolean isConfirmed(int viewId, ClusterMetadata metadata, long nowNanos) {
-    Check check = checks.computeIfAbsent(viewId, _ -> new Check());
+    Check check = checks.computeIfAbsent(viewId, _ -> new Check(nowNanos));
     if (check.confirmationRound > 0
         && !tracker.findNodesBelowRound(metadata, check.confirmationRound, nowNanos).isEmpty()) {
       return false;
     }
-    int partitionCount = metadata.getPartitionCount();
-    for (int i = 0; i < partitionCount; i++) {
-      if (!isServed(viewId, check.unfinishedPartition, metadata, nowNanos)) {
-        check.confirmationRound = 0;
-        return false;
-      }
-      check.unfinishedPartition = (check.unfinishedPartition + 1) % partitionCount;
+    if (!check.allReplicas.matchesAll(
+            metadata.getPartitionCount(),
+            partition -> isServed(viewId, partition, metadata, nowNanos))
+        && !hasGraceEnded(check, viewId, metadata, nowNanos)) {
+      check.confirmationRound = 0;
+      return false;
     }
     if (check.confirmationRound == 0) {
       check.confirmationRound = roundStarter.getAsLong();
       return false;
     }
     return true;
+  }
+
+  /** A regrouping replaces the rows that reads use, so it waits for every replica. */
+  private boolean hasGraceEnded(Check check, int viewId, ClusterMetadata metadata, long nowNanos) {
+    Catalog catalog = metadata.catalog();
+    if (metadata.hasIndexNodes()
+        || metadata.featureLevel() < FeatureLevels.FIFTH
+        || catalog.findView(viewId) == null
+        || catalog.findGroup(viewId) == null
+        || (check.graceEndNanos != NO_GRACE && nowNanos < check.graceEndNanos)) {
+      return false;
+    }
+    if (!check.twoReplicas.matchesAll(
+        metadata.getPartitionCount(),
+        partition ->
+            countServingReplicas(viewId, partition, metadata) >= MIN_SERVING_REPLICA_COUNT)) {
+      check.graceEndNanos = NO_GRACE;
+    } else if (check.graceEndNanos == NO_GRACE) {
+      check.graceEndNanos =
+          nowNanos
+              + Math.max(MIN_GRACE_NANOS, (long) ((nowNanos - check.startNanos) * GRACE_FRACTION));
+    }
+    return nowNanos >= check.graceEndNanos;
+  }
+
+  private int countServingReplicas(int viewId, int partition, ClusterMetadata metadata) {
+    int servingCount = 0;
+    for (int nodeId : metadata.getPlacement(partition).hosts()) {
+      IndexedReport report = tracker.getReports().get(nodeId);
+      if (report != null && report.isViewServed(viewId, partition)) {
+        NodeReport.Replica replica = report.findReplica(partition);
+        servingCount += replica != null && replica.serving() ? 1 : 0;
+      }
+    }
+    return servingCount;
   }
 
   private boolean isServed(int viewId, int partition, ClusterMetadata metadata, long nowNanos) {

@@ -243,9 +243,10 @@ final class NodeMonitor {
     return hash + views.computeBuildStateHash(blockedCount);
   }
 
-  /** Omits the groups for which no version and no regrouping waits. */
+  /** Omits the groups for which no version, no regrouping and no drop waits. */
   NodeReport createReport() {
-    return createReport(ReplayQueue.collectAdmittedGroupIds(context.getCatalog())::contains);
+    IntPredicate isAdmitted = ReplayQueue.collectAdmittedGroupIds(context.getCatalog())::contains;
+    return createReport(isAdmitted.or(views::isRepairing));
   }
 
   private NodeReport createReport(IntPredicate isGroupSelected) {

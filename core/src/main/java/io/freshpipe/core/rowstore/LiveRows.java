@@ -345,22 +345,23 @@ public final class LiveRows implements RowStore, AutoCloseable {
     if (!base.lacksLocator()) {
       // The task would keep an evicted image in memory.
       cancelLocatorTask();
-    } else if (locatorTask == null
+    } else if (!manager.isLocating()
         && (expectedReadCount - PRIOR_READ_COUNT) * MAX_LOCATED_ROWS_PER_READ > base.getRowCount()
         && manager.hasSpareMemory(RowLocator.computeSizeBytes(base.getRowCount()))) {
+      manager.setLocating(true);
       locatorTask =
           manager
               .getExecutor()
               .submitTask(
-                  WorkClass.REPAIR,
+                  WorkClass.MAINTENANCE,
                   programId,
                   new LocateRowsTask(base.duplicate()),
                   locator -> {
-                    locatorTask = null;
+                    endLocatorTask();
                     base.adoptLocator(locator);
                   },
                   failure -> {
-                    locatorTask = null;
+                    endLocatorTask();
                     handleFailure("indexing the base", failure);
                   });
     }
@@ -369,8 +370,13 @@ public final class LiveRows implements RowStore, AutoCloseable {
   private void cancelLocatorTask() {
     if (locatorTask != null) {
       locatorTask.cancel();
-      locatorTask = null;
+      endLocatorTask();
     }
+  }
+
+  private void endLocatorTask() {
+    locatorTask = null;
+    manager.setLocating(false);
   }
 
   /** Reads from disk cost more CPU time than this load, so it does not wait for slack after one. */

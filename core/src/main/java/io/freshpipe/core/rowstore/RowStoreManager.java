@@ -64,6 +64,7 @@ public final class RowStoreManager {
   private long mergedBytes;
   private long rebuildCount;
   private boolean isWarmingPostponed;
+  private boolean isLocating;
 
   private record ViewPartition(String view, int partition) {
     ViewPartition(LiveRows store) {
@@ -230,6 +231,15 @@ public final class RowStoreManager {
   /** Returns whether {@code byteCount} can be spent on speed, far from displacing any base. */
   boolean hasSpareMemory(long byteCount) {
     return memory.getUsedBytes() + byteCount <= memory.getLimitBytes() * SPARE_FRACTION;
+  }
+
+  /** One {@link RowLocator} is built at a time, since a drop frees the memory for all at once. */
+  boolean isLocating() {
+    return isLocating;
+  }
+
+  void setLocating(boolean isLocating) {
+    this.isLocating = isLocating;
   }
 
   void recordRebuild() {

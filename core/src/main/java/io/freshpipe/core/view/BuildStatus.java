@@ -13,6 +13,8 @@ import io.freshpipe.protocol.CodedEnum;
  * @param foldedCount how many of the view's input records the sender's rows hold
  * @param baseOffset that of the sender's newest base, or 0
  * @param baseBytes the size of that base
+ * @param offeredMilliWorkers the thousandths of a CPU that the sender allows for background work,
+ *     if it could start the partition's fold; or 0
  */
 public record BuildStatus(
     int viewId,
@@ -22,8 +24,10 @@ public record BuildStatus(
     long foldedCount,
     long baseOffset,
     long baseBytes,
-    boolean isNodeAtRateCap) {
+    boolean isNodeAtRateCap,
+    int offeredMilliWorkers) {
   private static final int RATE_CAP_TAG = 1;
+  private static final int OFFER_TAG = 2;
   private static final Phase[] PHASES = Phase.values();
 
   /** The progress of the sender's build. */
@@ -60,7 +64,8 @@ public record BuildStatus(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
-        reader.seekField(RATE_CAP_TAG));
+        reader.seekField(RATE_CAP_TAG),
+        reader.seekField(OFFER_TAG) ? reader.readVarInt() : 0);
   }
 
   public void writeTo(ByteWriter writer) {
@@ -73,6 +78,9 @@ public record BuildStatus(
     writer.writeVarLong(baseBytes);
     if (isNodeAtRateCap) {
       writer.writeField(RATE_CAP_TAG, () -> {});
+    }
+    if (offeredMilliWorkers > 0) {
+      writer.writeField(OFFER_TAG, () -> writer.writeVarLong(offeredMilliWorkers));
     }
   }
 }

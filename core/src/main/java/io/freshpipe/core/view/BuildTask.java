@@ -57,7 +57,11 @@ final class BuildTask implements SlicedTask<ViewBuild> {
   // The build's offset does not advance within a fold, which may end far beyond the capped offset.
   private long remainingCappedCount;
   // Null once no remaining record counts against the rate cap.
-  private RateCap.@Nullable Ticket ticket;
+  private volatile RateCap.@Nullable Ticket ticket;
+  // What the task has added to the replay's FoldHeapShare.
+  private volatile long heldBytes;
+  // The current fold's skipped records that chargeRecords has seen.
+  private long skippedCount;
 
   /**
    * What a task does.
@@ -108,20 +112,40 @@ final class BuildTask implements SlicedTask<ViewBuild> {
 
   @Override
   public boolean isThrottled(long nowNanos) {
+    RateCap cap = job.getRateCap();
+    RateCap.Ticket heldTicket = ticket;
     return job.isPaused()
-        || (ticket != null && job.isCapped() && !job.getRateCap().hasPermit(ticket, nowNanos));
+        || (heldTicket != null
+            && job.isCapped()
+            && ((stepSize == null && !cap.getHeapShare().allowsStep())
+                || !cap.hasPermit(heldTicket, nowNanos)));
+  }
+
+  /**
+   * Returns whether the task holds heap beyond its replay's share while it waits for an earlier
+   * fold, as after the start of another replay. Any thread may call this.
+   */
+  boolean holdsExcessHeap() {
+    RateCap.Ticket heldTicket = ticket;
+    return heldTicket != null
+        && heldBytes > 0
+        && job.isCapped()
+        && !job.getRateCap().isFirst(heldTicket)
+        && job.getRateCap().getHeapShare().isExceeded();
   }
 
   @Override
   public @Nullable ViewBuild runSlice() throws IOException {
     if (stepSize == null) {
       stepSize = selectStepSize();
+      updateHeldBytes();
       return null;
     }
     isHandedOver = !tryRunStep();
     if (remainingCappedCount == 0 || build.getOffset() >= plan.cappedThroughOffset()) {
       releaseTicket();
     }
+    updateHeldBytes();
     build.publishProgress();
     return isHandedOver ? build : null;
   }
@@ -144,6 +168,7 @@ final class BuildTask implements SlicedTask<ViewBuild> {
   @Override
   public void close() throws IOException {
     releaseTicket();
+    updateHeldBytes();
     try (Closeable _ = plan.pin();
         Closeable _ = scan;
         Closeable _ = fold;
@@ -161,21 +186,42 @@ final class BuildTask implements SlicedTask<ViewBuild> {
   }
 
   private void releaseTicket() {
-    if (ticket != null) {
-      job.getRateCap().releaseTicket(ticket);
+    RateCap.Ticket heldTicket = ticket;
+    if (heldTicket != null) {
+      job.getRateCap().releaseTicket(heldTicket);
       ticket = null;
+    }
+  }
+
+  /** A task without a ticket waits for no cap, so it soon frees its heap. */
+  private void updateHeldBytes() {
+    long byteCount = ticket == null ? 0 : estimateHeapBytes();
+    if (byteCount != heldBytes) {
+      job.getRateCap().getHeapShare().updateStepBytes(heldBytes, byteCount);
+      heldBytes = byteCount;
     }
   }
 
   private MergedFold.Size selectStepSize() {
     // Progress is saved only between folds, so a capped replay takes fewer ranges.
     long maxRecordCount = job.computeMaxRecordCount(PROGRESS_BASE_NANOS) / build.getCapWeight();
+    if (ticket != null) {
+      job.getRateCap()
+          .getHeapShare()
+          .recordMinStepBytes(minStepBytes + selectSize(0, 0).heapBytes());
+    }
+    // Two of the largest folds fit. A capped one lasts long, so it leaves room for two later
+    // replays.
+    long maxBytes =
+        job.isCapped()
+            ? Math.min(rows.getMemory().getMaxFoldBytes() * 2 / 3, job.getHeapLimitBytes())
+            : rows.getMemory().getMaxFoldBytes();
+    return selectSize(maxRecordCount, Math.max(0, maxBytes - minStepBytes));
+  }
+
+  private MergedFold.Size selectSize(long maxRecordCount, long maxHeapBytes) {
     return MergedFold.selectSize(
-        rows.getProgram(),
-        ranges,
-        maxRecordCount,
-        Math.max(0, rows.getMemory().getMaxFoldBytes() - minStepBytes),
-        rows.getEvictionTime());
+        rows.getProgram(), ranges, maxRecordCount, maxHeapBytes, rows.getEvictionTime());
   }
 
   /** Returns false if nothing is left to do. */
@@ -219,7 +265,8 @@ final class BuildTask implements SlicedTask<ViewBuild> {
     if (scan == null && fold == null && isCombiningUseful) {
       CombinedFold combined =
           new CombinedFold(rows.getProgram(), ranges, rows.getMemory(), rows.getEvictionTime());
-      scan = combined.canSavePasses() ? combined : null;
+      boolean fitsShare = minStepBytes + combined.estimateMaxHeapBytes() <= job.getHeapLimitBytes();
+      scan = fitsShare && combined.canSavePasses() ? combined : null;
       scanDeadlineNanos = clock.getMonotonicNanos() + PROGRESS_BASE_NANOS;
     }
     if (scan != null) {
@@ -265,10 +312,12 @@ final class BuildTask implements SlicedTask<ViewBuild> {
     isCombiningUseful = false;
     rows.addFoldedCount(-current.cancelScan());
     stepSize = null;
+    skippedCount = 0;
   }
 
   private void continueScan(CombinedFold current) throws IOException {
     addFoldedRecords(
+        current,
         current.scanSlice(getMaxSliceCount(), clock.getMonotonicNanos() < scanDeadlineNanos));
     if (current.hasOverflowed()) {
       cancelCombining(current);
@@ -293,16 +342,18 @@ final class BuildTask implements SlicedTask<ViewBuild> {
   }
 
   private void foldSlice(HistoryFold current, RowSink sink) throws IOException {
-    addFoldedRecords(current.foldSlice(sink, getMaxSliceCount()));
+    addFoldedRecords(current, current.foldSlice(sink, getMaxSliceCount()));
   }
 
   private int getMaxSliceCount() {
     return job.isCapped() ? job.getSliceRecordCount() : Integer.MAX_VALUE;
   }
 
-  private void addFoldedRecords(long recordCount) {
+  private void addFoldedRecords(HistoryFold current, long recordCount) {
+    long newSkippedCount = current.getSkippedCount() - skippedCount;
+    skippedCount += newSkippedCount;
     rows.addFoldedCount(recordCount);
-    chargeRecords(recordCount);
+    chargeRecords(recordCount, newSkippedCount);
   }
 
   private void endFold(HistoryFold finished) throws IOException {
@@ -311,6 +362,7 @@ final class BuildTask implements SlicedTask<ViewBuild> {
     fold = null;
     chainSink = null;
     stepSize = null;
+    skippedCount = 0;
     finished.close();
   }
 
@@ -320,7 +372,7 @@ final class BuildTask implements SlicedTask<ViewBuild> {
     do {
       RecordBatch batch = unfinishedBatch == null ? batches.next() : unfinishedBatch;
       remainingCount -= batch.recordCount();
-      chargeRecords(build.foldBatch(batch, plan.evictionTime()));
+      chargeRecords(build.foldBatch(batch, plan.evictionTime()), 0);
       unfinishedBatch = build.getOffset() < batch.getLastOffset() ? batch : null;
     } while (unfinishedBatch == null && remainingCount > 0 && batches.hasNext());
   }
@@ -361,13 +413,14 @@ final class BuildTask implements SlicedTask<ViewBuild> {
     return rows.getBase().getDirectory().hasFreeSpace();
   }
 
-  private void chargeRecords(long recordCount) {
+  /** Of {@code recordCount} records, {@code freeCount} were skipped, and cost no permit. */
+  private void chargeRecords(long recordCount, long freeCount) {
     job.addFoldedCount(recordCount);
     if (build.getOffset() <= plan.cappedThroughOffset()) {
       long cappedCount = Math.min(recordCount, remainingCappedCount);
       remainingCappedCount -= cappedCount;
       if (job.isCapped()) {
-        job.getRateCap().chargeRecords(cappedCount * build.getCapWeight());
+        job.getRateCap().chargeRecords(Math.max(0, cappedCount - freeCount) * build.getCapWeight());
       }
     }
   }

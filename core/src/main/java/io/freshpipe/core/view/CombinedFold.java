@@ -45,6 +45,7 @@ final class CombinedFold implements HistoryFold {
   private int nextRecord;
   private int scannedSectionCount;
   private long scannedRecordCount;
+  private long skippedCount;
   private int @Nullable [] sortedKeyIds;
   private int movedKeyCount;
   private boolean isInRow;
@@ -121,7 +122,7 @@ final class CombinedFold implements HistoryFold {
     }
     long recordCount =
         scanner == null && sections.getFirst().isExpired()
-            ? sections.removeFirst().getRecordCount()
+            ? skipRecords(sections.removeFirst().getRecordCount())
             : scanSection(sections.getFirst(), maxCount);
     scannedRecordCount += recordCount;
     return recordCount;
@@ -135,6 +136,11 @@ final class CombinedFold implements HistoryFold {
   @Override
   public long getFailedEventCount() {
     return partials.getFailedEventCount();
+  }
+
+  @Override
+  public long getSkippedCount() {
+    return skippedCount;
   }
 
   @Override
@@ -173,6 +179,11 @@ final class CombinedFold implements HistoryFold {
     }
   }
 
+  private long skipRecords(long recordCount) {
+    skippedCount += recordCount;
+    return recordCount;
+  }
+
   private long scanSection(SectionInput section, int maxCount) throws IOException {
     if (scanner == null) {
       scanner = new RunScanner(section.createQuery());
@@ -186,7 +197,7 @@ final class CombinedFold implements HistoryFold {
         scanner = null;
         sections.removeFirst();
         run.close();
-        return recordCount + run.getSkippedRecordCount();
+        return recordCount + skipRecords(run.getSkippedRecordCount());
       }
       if (!isInRun && run.isInNewBlock()) {
         partials.startBlock(section.streamId(), run);

@@ -18,6 +18,9 @@ interface HistoryFold extends Closeable {
 
   long getFailedEventCount();
 
+  /** Returns how many of the reported records were not read, since no window reaches them. */
+  long getSkippedCount();
+
   boolean isFinished();
 
   /**

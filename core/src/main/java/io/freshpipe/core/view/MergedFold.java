@@ -73,7 +73,7 @@ final class MergedFold implements HistoryFold {
       long heapBytes = size.heapBytes();
       for (int streamId : streamIds) {
         SectionInput section = new SectionInput(program, range, streamId, evictionTime);
-        recordCount += section.getRecordCount();
+        recordCount += section.isExpired() ? 0 : section.getRecordCount();
         sectionCount += section.isExpired() ? 0 : 1;
         heapBytes += section.estimateHeapBytes();
       }
@@ -143,6 +143,11 @@ final class MergedFold implements HistoryFold {
   @Override
   public long getFailedEventCount() {
     return projector.getFailedEventCount();
+  }
+
+  @Override
+  public long getSkippedCount() {
+    return reportedSkipCount;
   }
 
   @Override

@@ -29,6 +29,7 @@ final class RateCap {
   private final AtomicLong lastSequence = new AtomicLong();
   private final AtomicInteger sharedFoldCount = new AtomicInteger();
   private final PermitBucket permits = new PermitBucket(BURST_NANOS);
+  private final FoldHeapShare heapShare = new FoldHeapShare();
   private volatile long waitEndNanos = Long.MIN_VALUE;
 
   /**
@@ -45,6 +46,23 @@ final class RateCap {
   boolean removeJob(ReplayJob job) {
     jobs.remove(job);
     return !jobs.isEmpty();
+  }
+
+  FoldHeapShare getHeapShare() {
+    return heapShare;
+  }
+
+  /** Returns whether any shard has folds left that run on slack. */
+  boolean isRunning() {
+    return jobs.stream().anyMatch(ReplayJob::hasFoldsLeft);
+  }
+
+  boolean isCapped() {
+    return jobs.stream().anyMatch(ReplayJob::isCapped);
+  }
+
+  double getClusterRate() {
+    return jobs.stream().mapToDouble(ReplayJob::getMaxRecordsPerSecond).max().orElse(0);
   }
 
   /** Returns the sum of the shards' shares, or 0 without a cap. */
@@ -69,12 +87,15 @@ final class RateCap {
     tickets.remove(ticket);
   }
 
+  boolean isFirst(Ticket ticket) {
+    return tickets.lower(ticket) == null;
+  }
+
   synchronized boolean hasPermit(Ticket ticket, long nowNanos) {
     double rate = computeRecordsPerSecond();
     permits.setRate(rate, nowNanos);
     double missingCount =
-        (tickets.lower(ticket) == null ? 0 : RESERVED_SECONDS * rate)
-            - permits.computeBalance(nowNanos);
+        (isFirst(ticket) ? 0 : RESERVED_SECONDS * rate) - permits.computeBalance(nowNanos);
     if (rate == 0 || missingCount <= 0) {
       return true;
     }

@@ -25,14 +25,15 @@ final class ReplayJob {
   private volatile ViewState state = ViewState.REPLAYING;
   private volatile double maxRecordsPerSecond;
   private volatile double capShare;
+  private volatile boolean hasFoldsLeft;
   // The rest belongs to the event loop.
   private final Map<Integer, Integer> copyCountsByPeer = new HashMap<>();
   private @Nullable String failure;
   private double inputShare;
   private boolean isActive;
   private boolean hasLagged;
-  private boolean isPreempted;
   private boolean finishesOnSlack;
+  private boolean isRepairing;
   private long recoveryDeadlineNanos = Long.MAX_VALUE;
   private int attachedCount;
   private Runnable detachmentListener = () -> {};
@@ -43,6 +44,7 @@ final class ReplayJob {
   private long measuredNanos;
   private boolean isShipping = true;
   private boolean hasSlack = true;
+  private double meanAllowedWorkers;
 
   ReplayJob(int viewId) {
     this(viewId, new RateCap());
@@ -131,12 +133,21 @@ final class ReplayJob {
    * keep up is not needed, and catches up on slack.
    */
   boolean isRequired() {
-    return state == ViewState.READY && !hasLagged && !finishesOnSlack;
+    return state == ViewState.READY && !hasLagged && !finishesOnSlack && !isRepairing;
   }
 
   /** Sets whether the replay stays throttled although index nodes have made its version READY. */
   void setFinishesOnSlack(boolean finishesOnSlack) {
     this.finishesOnSlack = finishesOnSlack;
+  }
+
+  /** Returns whether the version has become READY without this shard, which has yet to finish. */
+  boolean isRepairing() {
+    return isRepairing && state == ViewState.READY;
+  }
+
+  void setRepairing(boolean isRepairing) {
+    this.isRepairing = isRepairing;
   }
 
   boolean isPaused() {
@@ -147,11 +158,20 @@ final class ReplayJob {
    * Returns whether the job must leave the heap of its folds to a replay with a higher rate cap.
    */
   boolean isPreempted() {
-    return isPreempted && isCapped();
+    return getHeapLimitBytes() == 0;
   }
 
-  void setPreempted(boolean isPreempted) {
-    this.isPreempted = isPreempted;
+  /** Returns the heap that the node's folds of this replay may hold together. */
+  long getHeapLimitBytes() {
+    return isCapped() ? rateCap.getHeapShare().getLimitBytes() : Long.MAX_VALUE;
+  }
+
+  boolean hasFoldsLeft() {
+    return hasFoldsLeft;
+  }
+
+  void setHasFoldsLeft(boolean hasFoldsLeft) {
+    this.hasFoldsLeft = hasFoldsLeft;
   }
 
   /** Returns whether the replicas share their folds. A {@code READY} version waits for nobody. */
@@ -165,6 +185,9 @@ final class ReplayJob {
 
   /** Rebuilding a required group is recovery, which live reads wait for. */
   WorkClass getWorkClass() {
+    if (isRepairing()) {
+      return WorkClass.REPAIR;
+    }
     return isRequired() ? WorkClass.RECOVERY : WorkClass.REPLAY;
   }
 
@@ -276,8 +299,14 @@ final class ReplayJob {
     return hasSlack;
   }
 
-  void setHasSlack(boolean hasSlack) {
+  /** Returns the CPUs that the node's admission has lately allowed for background work. */
+  double getMeanAllowedWorkers() {
+    return meanAllowedWorkers;
+  }
+
+  void setSlack(boolean hasSlack, double meanAllowedWorkers) {
     this.hasSlack = hasSlack;
+    this.meanAllowedWorkers = meanAllowedWorkers;
   }
 
   boolean hasCopies() {

@@ -27,6 +27,9 @@ final class SharedBuild {
   /** How long a new version waits for the first status of a partition's leader. */
   private static final long LEADER_START_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** A node leaves a fold to a peer with this many times its slack, and only copies the result. */
+  private static final int STARVATION_RATIO = 3;
+
   private final ViewHost host;
   private final PartitionLog log;
   private final ReplayJob job;
@@ -39,6 +42,7 @@ final class SharedBuild {
 
   private @Nullable Copy copy;
   private boolean wasCopyRefused;
+  private int offeredMilliWorkers;
 
   private record Copy(int peerId, TaskExecutor.Handle task) {}
 
@@ -112,6 +116,10 @@ final class SharedBuild {
             .or(peer -> peer.isInPhase(Phase.FOLDING))
             .or(peer -> copy != null && copy.peerId() == peer.getPeerId());
     if (!hasPeer(isSupplier)) {
+      offeredMilliWorkers = (int) Math.round(job.getMeanAllowedWorkers() * 1000);
+      if (hasPeer(this::offersFarMoreSlack)) {
+        return null;
+      }
       if (log.getGroup().isLeader()) {
         return BuildPriority.LEADING;
       }
@@ -121,6 +129,20 @@ final class SharedBuild {
       return isLeaderStarting ? null : BuildPriority.UNCLAIMED;
     }
     return hasPeer(isSupplier.and(peer -> !peer.isSlow())) ? null : BuildPriority.TAKEOVER;
+  }
+
+  /** Returns the node's slack if the last {@link #selectPriority} found no supplier, or else 0. */
+  int getOfferedMilliWorkers() {
+    return offeredMilliWorkers;
+  }
+
+  void withdrawOffer() {
+    offeredMilliWorkers = 0;
+  }
+
+  private boolean offersFarMoreSlack(PeerBuild peer) {
+    return peer.isInPhase(Phase.WAITING)
+        && peer.getStatus().offeredMilliWorkers() > STARVATION_RATIO * offeredMilliWorkers;
   }
 
   /**

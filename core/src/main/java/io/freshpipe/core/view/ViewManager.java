@@ -34,6 +34,9 @@ public final class ViewManager {
   /** The bases of a dropped group are deleted over this many housekeepings. */
   private static final int HOUSEKEEPINGS_PER_DELETION = 20;
 
+  /** The allowance changes with each tick, and a fold lasts seconds. */
+  private static final double ALLOWANCE_SMOOTHING = 0.05;
+
   private final ViewHost host;
   private final BuildStatus.Sender sender;
   private final ViewPrograms programs;
@@ -55,6 +58,7 @@ public final class ViewManager {
   // While set, `views` lacks the catalog's groups.
   private boolean isMigrationPending;
   private long housekeepingCount;
+  private double meanAllowedWorkers;
   private Map<Integer, Long> dividedTotals = Map.of();
   // Groups from this id on were added while this process ran.
   private int firstNewGroupId = Integer.MAX_VALUE;
@@ -64,6 +68,14 @@ public final class ViewManager {
       ReplayJob job, Map<Integer, ViewReplica> replicas, BuildDispatcher builds) {
     boolean isRecovering() {
       return job.isRequired() && !isAttached();
+    }
+
+    boolean isWarm() {
+      return replicas.values().stream().allMatch(ViewReplica::isWarm);
+    }
+
+    boolean hasFoldsLeft() {
+      return job.getWorkClass() == WorkClass.REPLAY && !job.isPaused() && !isAttached();
     }
 
     boolean isAttached() {
@@ -97,6 +109,8 @@ public final class ViewManager {
 
   public void addPartition(PartitionStages stages) {
     partitions.put(stages.partition(), stages);
+    // A new replica must not count as serving without every READY version.
+    views.values().forEach(view -> view.job().setRepairing(false));
     views.values().forEach(view -> addReplica(view, stages));
     views.values().forEach(this::trackIfUnattached);
     deleteObsoleteBases(stages.partition());
@@ -171,46 +185,29 @@ public final class ViewManager {
     boolean hasActiveRecovery =
         views.values().stream().anyMatch(view -> view.job().isActive() && view.isRecovering());
     unattachedViews.values().removeIf(LocalView::isAttached);
-    preemptSlowerReplays();
+    meanAllowedWorkers +=
+        (host.getScheduler().getAllowedWorkers() - meanAllowedWorkers) * ALLOWANCE_SMOOTHING;
     deleteNextObsoleteBases();
     housekeepingCount++;
     int turnCount = 1 + views.size() * partitions.size() / ATTACHED_REPLICAS_PER_HOUSEKEEPING;
     for (LocalView view : views.values()) {
       view.job()
           .limitInactiveRecovery(!hasActiveRecovery && view.isRecovering(), host.getNowNanos());
-      view.job().setHasSlack(hasSlack);
+      view.job().setSlack(hasSlack, meanAllowedWorkers);
+      view.job().setHasFoldsLeft(view.hasFoldsLeft());
       if (view.isAttached()) {
         view.job().setFinishesOnSlack(false);
+        view.job().setRepairing(view.job().isRepairing() && !view.isWarm());
       }
       boolean hasTurn = (housekeepingCount + view.job().getViewId()) % turnCount == 0;
       if (hasTurn || !view.builds().isFinished()) {
         steps.execute(() -> view.builds().runHousekeeping(host.getNowNanos()));
       }
     }
-    steps.execute(() -> sampleRecovery(hasActiveRecovery));
-  }
-
-  /** A fold keeps its heap while it waits for its rate cap, which can take hours. */
-  private void preemptSlowerReplays() {
-    double maxRate =
-        unattachedViews.values().stream()
-            .map(LocalView::job)
-            .filter(job -> job.getState() == ViewState.REPLAYING && job.getActiveBuildCount() > 0)
-            .mapToDouble(this::getRateCap)
-            .max()
-            .orElse(0);
-    boolean isHeapShort = host.getScheduler().isWaitingForHeap(WorkClass.REPLAY);
-    for (LocalView view : unattachedViews.values()) {
-      ReplayJob job = view.job();
-      job.setPreempted((isHeapShort || job.isPreempted()) && getRateCap(job) < maxRate);
+    if (!unattachedViews.isEmpty()) {
+      rateCaps.divideHeap(host.getRowStores().getMemory().getMaxFoldBytes());
     }
-  }
-
-  private double getRateCap(ReplayJob job) {
-    FeatureGroup entry = host.getCatalog().findGroup(job.getViewId());
-    return entry == null || entry.maxReplayRate() == 0
-        ? Double.POSITIVE_INFINITY
-        : (double) entry.maxReplayRate();
+    steps.execute(() -> sampleRecovery(hasActiveRecovery));
   }
 
   private void sampleRecovery(boolean hasActiveRecovery) {
@@ -275,10 +272,16 @@ public final class ViewManager {
   /** Returns a partition's inactive {@code READY} groups that cannot give fresh answers. */
   public List<Integer> listLaggingGroupIds(int partition) {
     return inactiveViews.stream()
-        .filter(view -> view.job().getState() == ViewState.READY)
+        .filter(view -> view.job().getState() == ViewState.READY && !view.job().isRepairing())
         .filter(view -> !getReplica(view, partition).isCaughtUp())
         .map(view -> view.job().getViewId())
         .toList();
+  }
+
+  /** Returns whether a group has become {@code READY} before this shard had finished it. */
+  public boolean isRepairing(int viewId) {
+    LocalView view = views.get(viewId);
+    return view != null && view.job().isRepairing();
   }
 
   /** Returns how many input records of a version this node has folded in the background. */
@@ -382,7 +385,7 @@ public final class ViewManager {
       LocalView view, @Nullable String admissionThrottleReason) {
     ReplayJob job = view.job();
     if (job.getState() != ViewState.REPLAYING) {
-      return null;
+      return job.isRepairing() ? "the node is copying the version from other replicas" : null;
     }
     if (host.getRowStores().getMemory().hasChainBacklog()) {
       return RowMemory.CHAIN_BACKLOG_REASON;
@@ -391,7 +394,7 @@ public final class ViewManager {
       return BaseDirectory.NO_SPACE_REASON;
     }
     if (job.isPreempted()) {
-      return "a replay with a higher rate cap needs the Java heap";
+      return "other replays need the Java heap";
     }
     if (job.isAtRateCap(host.getNowNanos())) {
       return "the rate cap";
@@ -434,11 +437,24 @@ public final class ViewManager {
     }
     if (!host.hasIndexNodes()) {
       job.setFinishesOnSlack(false);
+      if (job.isShared() && entry.state() == ViewState.READY) {
+        job.setRepairing(job.isCompiled() && !view.isWarm() && areAllReplicasServing());
+      }
     } else if (job.isShared()) {
       job.setFinishesOnSlack(job.isCompiled() && !view.isAttached());
     }
     job.setActive(entry.active());
     job.update(entry.state(), (double) entry.maxReplayRate(), share);
+  }
+
+  /** A replica that is starting or joining needs every READY version before it serves. */
+  private boolean areAllReplicasServing() {
+    return partitions.values().stream()
+        .allMatch(
+            stages ->
+                isServing(stages.partition())
+                    && stages.log().getMark().watermark().hasProof()
+                    && stages.log().getGroup().getMembership().isVoter(host.getNodeId()));
   }
 
   private void dropReplica(int partition, ViewReplica replica) {

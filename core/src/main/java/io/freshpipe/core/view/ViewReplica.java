@@ -78,6 +78,7 @@ final class ViewReplica implements LiveRows.Owner {
    */
   private record Building(
       TaskExecutor.Handle task,
+      BuildTask work,
       WorkClass workClass,
       ViewBuild build,
       @Nullable BuildPriority priority)
@@ -142,10 +143,12 @@ final class ViewReplica implements LiveRows.Owner {
     return state instanceof Live;
   }
 
+  boolean isWarm() {
+    return state instanceof Live live && live.rows().isWarm();
+  }
+
   boolean isCaughtUp() {
-    return state instanceof Live live
-        && live.rows().isWarm()
-        && !stages.groups().isLagging(job.getViewId(), host.getNowNanos());
+    return isWarm() && !stages.groups().isLagging(job.getViewId(), host.getNowNanos());
   }
 
   @Nullable LiveRows findLiveRows() {
@@ -216,7 +219,7 @@ final class ViewReplica implements LiveRows.Owner {
 
   /** Reviews the peers' builds and the files. Called every 100 to 500 ms. */
   void runHousekeeping() {
-    if (job.isPaused() ? isBlockingOtherWork() : job.isPreempted() && state instanceof Building) {
+    if (job.isPaused() ? isBlockingOtherWork() : exceedsHeapShare()) {
       resetState();
     }
     if (!isAttached() || !cleaner.isFinished()) {
@@ -258,7 +261,8 @@ final class ViewReplica implements LiveRows.Owner {
               progress.foldedCount(),
               progress.baseOffset(),
               progress.baseBytes(),
-              job.isAtRateCap(host.getNowNanos())));
+              job.isAtRateCap(host.getNowNanos()),
+              sharing.getOfferedMilliWorkers()));
     }
   }
 
@@ -267,6 +271,7 @@ final class ViewReplica implements LiveRows.Owner {
    * priority with which to call {@link #startBuild}.
    */
   @Nullable BuildPriority continueBuild() {
+    sharing.withdrawOffer();
     if (hasTaskOfOtherClass(job.getWorkClass())) {
       resetState();
     }
@@ -334,6 +339,13 @@ final class ViewReplica implements LiveRows.Owner {
       case Built _ -> hasChainBacklog;
       case Unlocated _, Locating _, Waiting _, Live _ -> false;
     };
+  }
+
+  private boolean exceedsHeapShare() {
+    return state instanceof Building building
+        && (job.isPreempted()
+            || (building.work().holdsExcessHeap()
+                && host.getScheduler().isWaitingForHeap(building.workClass())));
   }
 
   /** A restarted replica folds its own history while its log still catches up with the leader. */
@@ -450,7 +462,7 @@ final class ViewReplica implements LiveRows.Owner {
               setState(new Built(build));
               sendStatusIfDue();
             });
-    setState(new Building(task, job.getWorkClass(), build, priority));
+    setState(new Building(task, work, job.getWorkClass(), build, priority));
   }
 
   private void joinLivePath(ViewBuild build) {

@@ -5,7 +5,9 @@ import static io.freshpipe.core.feature.TestView.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.rowstore.LiveRows;
+import io.freshpipe.core.rowstore.RowBase;
 import io.freshpipe.protocol.catalog.FeatureFunction;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +42,28 @@ class RowLocatorTest {
         }
         assertThat(nextVersion.getBase().isResident()).isTrue();
         assertThat(nextVersion.getBase().lacksLocator()).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void locatorsAreBuiltOneAtATime() {
+    try (TestView view =
+        new TestView(TestView.createFeature(FeatureFunction.LAST, "merchant", HOUR))) {
+      view.applyEvents(NOW, List.of(TestEvent.createLive("key", NOW, 0, "value")));
+      view.rows.compactRows(NOW);
+      try (LiveRows first = view.rows.openSecondStore(false);
+          LiveRows second = view.rows.openSecondStore(false)) {
+        view.rows.runHousekeeping(1);
+        for (int i = 0; i < 100; i++) {
+          view.readFeatures("key", NOW);
+        }
+
+        List<RowBase> bases = List.of(view.rows.getBase(), first.getBase(), second.getBase());
+        for (int expectedCount = 2; expectedCount >= 0; expectedCount--) {
+          view.rows.runHousekeeping(1);
+          assertThat(bases).filteredOn(RowBase::lacksLocator).hasSize(expectedCount);
+        }
       }
     }
   }

@@ -20,6 +20,9 @@ import java.util.SplittableRandom;
 public final class TestRows implements LiveRows.Owner, NodeClock, AutoCloseable {
   private static final MergeTuning TUNING = new MergeTuning(600_000_000_000L, 8 << 20, 32 << 20, 1);
 
+  /** A worker that only waits for a permit sleeps for less than this. */
+  private static final long IDLE_WAIT_NANOS = 1_000_000_000;
+
   public final MemoryFileStore files = new MemoryFileStore();
   public final BaseDirectory directory = BaseDirectory.forReplica(files, 0);
   public final RowMemory memory;
@@ -165,6 +168,10 @@ public final class TestRows implements LiveRows.Owner, NodeClock, AutoCloseable 
     manager.runHousekeeping();
     runTasks(WorkClass.SEALING);
     runTasks(WorkClass.REPAIR);
+    for (long waitNanos = 0; waitNanos < IDLE_WAIT_NANOS; ) {
+      nowNanos += waitNanos;
+      waitNanos = scheduler.runNextSlice(WorkClass.MAINTENANCE);
+    }
   }
 
   public void runTasks(WorkClass workClass) {

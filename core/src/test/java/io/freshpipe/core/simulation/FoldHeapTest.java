@@ -119,6 +119,38 @@ class FoldHeapTest {
   }
 
   @Test
+  void threeCappedReplaysRunTogether() {
+    // Two folds of all 30 segments would fill the heap.
+    writeSegments(30, 10);
+    List<String> views = List.of("first", "second", "third");
+    for (int i = 0; i < views.size(); i++) {
+      applyViews(List.of(views.get(i)), 1, 10 + i);
+    }
+
+    // The lowest cap allows the 300 events in 30 s.
+    fixture.timeline.runFor(34 * SECOND);
+
+    assertThat(views).allMatch(this::isReady);
+    views.forEach(this::assertHasAllEvents);
+  }
+
+  @Test
+  void eventsBeforeEveryWindowDoNotCountAgainstTheCap() {
+    long expiredTime = fixture.timeline.getWallMillis() - 3 * 86_400_000L;
+    fixture.writeEvents(
+        client,
+        "payments",
+        IntStream.range(0, 300).mapToObj(_ -> createEvent(expiredTime)).toList());
+    fixture.timeline.runFor(2 * SECOND);
+    writeSegments(2, 10);
+
+    applyViews(List.of("capped"), 1, 10);
+    fixture.timeline.runFor(5 * SECOND);
+
+    assertThat(isReady("capped")).isTrue();
+  }
+
+  @Test
   void pausedReplayReleasesSupersededSegments() {
     writeSegments(30, 10);
     startAndPauseViews(List.of("paused"));

@@ -19,6 +19,7 @@ import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.MemoryFileStore;
+import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.ViewEntry;
@@ -258,6 +259,62 @@ class SharedReplayTest {
   }
 
   @Test
+  void starvedReplicaFollowsAsARepairAndDelaysOnlyTheDrop() {
+    startCluster(3, 30);
+    SimulatedProcess starved = cluster.findProcess(3);
+    List.of(WorkClass.REPLAY, WorkClass.REPLAY_COPY, WorkClass.REPAIR)
+        .forEach(workClass -> starved.setWorkersStalled(workClass, true));
+
+    startReplay(0);
+    waitUntilReady(12);
+
+    assertThat(runCommand(new AdminCommand.Promote("card", 2, false)).status())
+        .isEqualTo(AdminResult.Status.OK);
+    requireEqualAnswers(List.of(1, 2));
+    assertThat(getFoldedCount(3)).isZero();
+    assertThat(getNode(3).findUnreadyReason()).isNull();
+    assertThat(runCommand(new AdminCommand.Drop("card", 1)).message())
+        .startsWith("node 3 has yet to copy the active version 2");
+
+    starved.setWorkersStalled(WorkClass.REPAIR, false);
+    timeline.runFor(2 * SECOND);
+
+    requireEqualAnswers(NODE_IDS);
+    assertThat(runCommand(new AdminCommand.Drop("card", 1)).status())
+        .isEqualTo(AdminResult.Status.OK);
+  }
+
+  @Test
+  void versionIsNotReadyWithOneReplica() {
+    startCluster(3, 30);
+    for (int nodeId : List.of(2, 3)) {
+      cluster.findProcess(nodeId).setWorkersStalled(WorkClass.REPLAY, true);
+      cluster.findProcess(nodeId).setWorkersStalled(WorkClass.REPLAY_COPY, true);
+    }
+
+    startReplay(0);
+    timeline.runFor(20 * SECOND);
+
+    assertThat(getViewState(2)).isEqualTo(ViewState.REPLAYING);
+  }
+
+  @Test
+  void nodeWithLittleSlackLeavesItsFoldsToThePeers() {
+    startCluster(24, 600);
+    cluster.findProcess(3).getClock().setCpuLoad(0.95);
+    readContinuously(3, 100);
+
+    startReplay(2000);
+    while (getViewState(2) != ViewState.READY) {
+      readContinuously(3, 1);
+    }
+
+    // It has started some folds before the peers' first statuses.
+    assertThat(getFoldedCount(3)).isLessThan(EVENT_COUNT / 5);
+    requireEqualAnswers(NODE_IDS);
+  }
+
+  @Test
   void replicaThatCannotCopyFoldsByItself() {
     startCluster(3, 30);
     getMachine(2).setFileTransferBlocked(true);
@@ -405,6 +462,18 @@ class SharedReplayTest {
     AdminCommand command =
         new AdminCommand.Apply(SimulatedPipeline.createFile("card", version), maxRate, true, false);
     AdminResult _ = waitForResult(reply -> cluster.sendAdminCommand(getMachine(1), command, reply));
+  }
+
+  private AdminResult runCommand(AdminCommand command) {
+    return waitForResult(reply -> cluster.sendAdminCommand(getMachine(1), command, reply));
+  }
+
+  /** A node limits its background work by the CPUs' load only while it has live traffic. */
+  private void readContinuously(int nodeId, int readCount) {
+    for (int i = 0; i < readCount; i++) {
+      readFeatures(nodeId, 1, "c0");
+      timeline.runFor(100 * MILLISECOND);
+    }
   }
 
   private int waitForBuilder() {

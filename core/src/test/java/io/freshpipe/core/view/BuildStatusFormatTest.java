@@ -10,9 +10,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class BuildStatusFormatTest {
   @ParameterizedTest
-  @CsvSource({"false, 03040201050607", "true, 030402010506070100"})
-  void rateCapFlagIsOptionalFieldOne(boolean isAtRateCap, String expectedHex) {
-    BuildStatus status = new BuildStatus(3, 4, BuildStatus.Phase.BUILT, true, 5, 6, 7, isAtRateCap);
+  @CsvSource({
+    "false, 0, 03040201050607",
+    "true, 0, 030402010506070100",
+    "true, 9, 030402010506070100020109"
+  })
+  void rateCapFlagAndOfferAreOptionalFields(boolean isAtRateCap, int offer, String expectedHex) {
+    BuildStatus status =
+        new BuildStatus(3, 4, BuildStatus.Phase.BUILT, true, 5, 6, 7, isAtRateCap, offer);
     byte[] expected = HexFormat.of().parseHex(expectedHex);
     ByteWriter writer = new ByteWriter();
     status.writeTo(writer);
