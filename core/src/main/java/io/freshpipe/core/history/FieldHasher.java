@@ -57,18 +57,24 @@ public final class FieldHasher {
   private int hashValues(FieldValues record, int fieldCount, IntUnaryOperator getTag) {
     fields.truncate(0);
     for (int i = 0; i < fieldCount; i++) {
-      int tag = getTag.applyAsInt(i);
-      fields.writeByte(tag);
-      switch (tag) {
-        case ValueTag.LONG -> fields.writeSignedVarLong(record.getLong(i));
-        case ValueTag.DOUBLE -> fields.writeLong(Double.doubleToRawLongBits(record.getDouble(i)));
-        case ValueTag.STRING ->
-            fields.writeBytes(
-                record.getStringArray(i), record.getStringStart(i), record.getStringLength(i));
-        default -> {}
-      }
+      writeField(record, i, getTag.applyAsInt(i), fields);
     }
     return applyKind(hashEncodedFields(fields.getArray(), 0, fields.getSize()), record.getKind());
+  }
+
+  /** Writes a field with {@code tag} in the log's encoding. */
+  static void writeField(FieldValues record, int index, int tag, ByteWriter output) {
+    output.writeByte(tag);
+    switch (tag) {
+      case ValueTag.LONG -> output.writeSignedVarLong(record.getLong(index));
+      case ValueTag.DOUBLE -> output.writeLong(Double.doubleToRawLongBits(record.getDouble(index)));
+      case ValueTag.STRING ->
+          output.writeBytes(
+              record.getStringArray(index),
+              record.getStringStart(index),
+              record.getStringLength(index));
+      default -> {}
+    }
   }
 
   /** Ignores trailing zero bytes, since a null field equals one that the record lacks. */

@@ -22,6 +22,9 @@ public final class HistoryResources {
    */
   static final int MAX_BACKGROUND_COPY_COUNT = 2;
 
+  /** A slow peer blocks at most this many workers that recovery needs too. */
+  private static final int MAX_SEAL_COPY_COUNT = 2;
+
   /** A download has no read-ahead, and mostly waits for the store. */
   private static final int MAX_DOWNLOAD_COUNT = 4;
 
@@ -29,6 +32,7 @@ public final class HistoryResources {
   private final TaskExecutor rewriteExecutor;
   private final LimitedExecutor urgentFetchExecutor;
   private final TaskExecutor backgroundFetchExecutor;
+  private final TaskExecutor sealCopyExecutor;
   private final TaskExecutor scrubExecutor;
   private final TaskExecutor uploadExecutor;
   private final TaskExecutor downloadExecutor;
@@ -70,6 +74,7 @@ public final class HistoryResources {
     copySpace = new CopySpace(minFreeBytes, weight);
     urgentFetchExecutor = new LimitedExecutor(executor, CopySpace.MAX_COPY_COUNT, weight);
     backgroundFetchExecutor = new LimitedExecutor(executor, MAX_BACKGROUND_COPY_COUNT, weight);
+    sealCopyExecutor = new LimitedExecutor(executor, MAX_SEAL_COPY_COUNT, weight);
     scrubExecutor = new LimitedExecutor(executor, 1, weight);
     scrubber = new Scrubber(scrubExecutor, weight);
     uploadExecutor = new LimitedExecutor(executor, MAX_BACKGROUND_COPY_COUNT, weight);
@@ -114,6 +119,10 @@ public final class HistoryResources {
 
   TaskExecutor getBackgroundFetchExecutor() {
     return backgroundFetchExecutor;
+  }
+
+  TaskExecutor getSealCopyExecutor() {
+    return sealCopyExecutor;
   }
 
   TaskExecutor getUploadExecutor() {

@@ -40,6 +40,7 @@ public final class PartitionHistory {
   private final TaskGroup tasks;
   private final GapFetcher urgentFetcher;
   private final GapFetcher backgroundFetcher;
+  private final SegmentSharing sharing;
   private final SegmentMaintenance maintenance;
   private final LostObjectReplacer lostObjects;
   private final SegmentUploads uploads;
@@ -99,7 +100,8 @@ public final class PartitionHistory {
     backgroundFetcher =
         new GapFetcher(
             segments, runtime, tasks, resources.getBackgroundFetchExecutor(), WorkClass.REPAIR);
-    maintenance = new SegmentMaintenance(segments, runtime, tasks, resources);
+    sharing = new SegmentSharing(segments, runtime, tasks, resources);
+    maintenance = new SegmentMaintenance(segments, runtime, tasks, resources, sharing);
     lostObjects = new LostObjectReplacer(segments, runtime.remoteFiles(), tasks, resources);
     uploads = new SegmentUploads(segments, tasks, resources, lostObjects);
     downloads =
@@ -115,6 +117,10 @@ public final class PartitionHistory {
 
   public boolean isLoaded() {
     return loaded;
+  }
+
+  public SegmentSharing getSharing() {
+    return sharing;
   }
 
   public SegmentUploads getUploads() {
@@ -151,6 +157,7 @@ public final class PartitionHistory {
                     segments.getCoverage()),
                 segment -> {
                   segments.addSegment(segment);
+                  sharing.onSealed(segment);
                   onSealed.run();
                 },
                 onFailure));
@@ -234,7 +241,9 @@ public final class PartitionHistory {
 
   /** Returns whether a replaced or damaged file may still have an erased key. */
   public boolean hasUnerasedUnusedFiles() {
-    return maintenance.isDeleting() || segments.hasUnerasedUnusedFiles();
+    return maintenance.isDeleting()
+        || sharing.hasAbandonedCopy()
+        || segments.hasUnerasedUnusedFiles();
   }
 
   /** Pins the segments that the preceding call of {@link #covers} checked. */

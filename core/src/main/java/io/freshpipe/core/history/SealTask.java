@@ -21,6 +21,7 @@ final class SealTask implements SlicedTask<Segment> {
   private final SegmentName name;
   private final Iterator<RecordBatch> batches;
   private final RecordCursor cursor = new RecordCursor();
+  private final RecordDigest digest = new RecordDigest();
   private final NavigableMap<Long, SortedRun> runsBySection = new TreeMap<>();
   // A direct-mapped cache of runsBySection.
   private final @Nullable SortedRun[] cachedRuns = new SortedRun[RUN_CACHE_SIZE];
@@ -52,7 +53,10 @@ final class SealTask implements SlicedTask<Segment> {
     } else if (!writer.runStep()) {
       Map.Entry<Long, SortedRun> section = runsBySection.pollFirstEntry();
       if (section == null) {
-        return writer.publishSegment(maxLogAppendTime, maxLiveLogAppendTime, maxPrecedingTime);
+        Segment segment =
+            writer.publishSegment(maxLogAppendTime, maxLiveLogAppendTime, maxPrecedingTime);
+        segment.setLogDigest(digest.getValue());
+        return segment;
       }
       writer.startSection(
           section.getKey(), RetentionRule.KEEP_ALL, List.of(section.getValue()), _ -> true);
@@ -71,6 +75,7 @@ final class SealTask implements SlicedTask<Segment> {
     requireNextOffset(batch.firstOffset());
     batch.resetCursor(cursor);
     for (; cursor.next(); nextOffset++) {
+      digest.addLogRecord(cursor, batch, nextOffset);
       if (cursor.getStreamId() != StagedRecord.STREAM_ID) {
         selectRun(SegmentFormat.computeSectionId(cursor.getStreamId(), cursor.getEntityId()))
             .addRecord(cursor, nextOffset, batch.backfill());

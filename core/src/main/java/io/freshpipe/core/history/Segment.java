@@ -31,6 +31,7 @@ final class Segment {
   private volatile long verifiedMillis;
   private volatile boolean isUpgradeRequested;
   private volatile boolean isUploadDue;
+  private volatile long logDigest = RecordDigest.UNKNOWN;
   // Immutable. LookupCache replaces it under its lock.
   private volatile List<SparseFilter> cachedFilters = List.of();
 
@@ -102,6 +103,15 @@ final class Segment {
 
   void setUploadDue(boolean isDue) {
     isUploadDue = isDue;
+  }
+
+  /** Returns the {@link RecordDigest} of the log at these offsets, if this process has seen it. */
+  long getLogDigest() {
+    return logDigest;
+  }
+
+  void setLogDigest(long digest) {
+    logDigest = digest;
   }
 
   SegmentSummary getSummary() {

@@ -29,6 +29,7 @@ final class SegmentMaintenance {
   private final TaskGroup tasks;
   private final HistoryResources resources;
   private final RewriteSearch rewriteSearch;
+  private final SegmentSharing sharing;
   private boolean rewriting;
   private boolean rechecking;
   private boolean writingManifest;
@@ -45,7 +46,12 @@ final class SegmentMaintenance {
   private int recheckCount;
 
   SegmentMaintenance(
-      SegmentSet segments, NodeRuntime runtime, TaskGroup tasks, HistoryResources resources) {
+      SegmentSet segments,
+      NodeRuntime runtime,
+      TaskGroup tasks,
+      HistoryResources resources,
+      SegmentSharing sharing) {
+    this.sharing = sharing;
     this.segments = segments;
     this.runtime = runtime;
     this.tasks = tasks;
@@ -57,6 +63,9 @@ final class SegmentMaintenance {
     long nowNanos = getNanos();
     if (nowNanos >= nextDeletionNanos) {
       startDeletion();
+    }
+    if (!rewriting) {
+      rewriting = sharing.tryCopyMerge(context.sealedOffset(), () -> rewriting = false);
     }
     if (!rewriting
         && nowNanos >= nextPlanningNanos
@@ -149,7 +158,7 @@ final class SegmentMaintenance {
     List<SegmentRange> inputs =
         rewriteSearch.findInputs(
             coverage, rules, logTimeMillis, runtime.files().getReplacementBytes(), !isDiskShort());
-    if (inputs.isEmpty()) {
+    if (sharing.awaitsMerge(inputs) || inputs.isEmpty()) {
       return;
     }
     rewriting = true;
@@ -169,6 +178,7 @@ final class SegmentMaintenance {
           nextPlanningNanos = 0;
           segment.setUploadDue(uploadsRewrites);
           segments.addSegment(segment);
+          sharing.onRewritten(segment, inputs);
         },
         cause -> {
           // TailUploader and DamagedObjects report the faults of the store.

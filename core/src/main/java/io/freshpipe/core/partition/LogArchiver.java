@@ -1,17 +1,29 @@
 package io.freshpipe.core.partition;
 
 import io.freshpipe.core.freshness.IndexedWatermark;
+import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.history.SegmentSharing;
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.runtime.FeatureLevels;
+import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.record.RecordBatch;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Moves a partition's committed entries from memory into sealed history, and then compacts the log.
+ *
+ * <p>A follower copies its leader's seals through {@link SegmentSharing}. Its own limits are then
+ * half as high again, so it seals by itself only if no offer arrives. It never waits for one under
+ * memory pressure, or if a peer or an erasure needs the seal.
  */
 final class LogArchiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogArchiver.class);
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long COPY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final int MERGE_DELAY_SEAL_AGES = 10;
   private static final int MAX_UNCOMPACTED_SEALS = 3;
   private static final long MAX_IDLE_ENTRIES = 256;
 
@@ -21,6 +33,11 @@ final class LogArchiver {
   private IndexedWatermark previousSealedMark;
   private long sealedNanos;
   private long sealDeadlineNanos;
+  // When a follower stops waiting for an offer, and when it stops waiting for a copy.
+  private long offerDeadlineNanos;
+  private long copyDeadlineNanos = Long.MAX_VALUE;
+  // The end of an offered seal that this replica must encode itself, or null.
+  private @Nullable IndexedWatermark uncopiedMark;
   private long retryNanos;
   private long nextRequestNanos;
   // Identifies the seal in progress; 0 if there is none.
@@ -46,12 +63,16 @@ final class LogArchiver {
   void restartFrom(IndexedWatermark snapshotWatermark) {
     sealedMark = snapshotWatermark;
     previousSealedMark = snapshotWatermark;
+    uncopiedMark = null;
     endSeal();
   }
 
   /** Starts a seal if enough entries up to {@code committedMark} have collected. */
   void sealIfDue(IndexedWatermark committedMark, long nowNanos) {
     requestPeerSealsIfDue(nowNanos);
+    if (nowNanos >= copyDeadlineNanos) {
+      endSeal();
+    }
     LogTuning tuning = host.getLimits().getTuning();
     long requestedOffset = log.getGroup().getRequestedSealOffset();
     long unsealedBytes = log.getGroup().getBytesBetween(sealedMark.index(), committedMark.index());
@@ -61,25 +82,45 @@ final class LogArchiver {
           nowNanos
               + tuning.sealAgeNanos() / 2
               + host.getRuntime().random().nextLong(tuning.sealAgeNanos());
+      // It is later than any deadline of the leader, and keeps a quarter of the random part.
+      offerDeadlineNanos =
+          nowNanos + tuning.sealAgeNanos() * 3 / 2 + (sealDeadlineNanos - nowNanos) / 4;
     }
-    boolean isEarly = host.getLimits().isEarlySealDue(unsealedBytes);
-    boolean isDue =
-        unsealedBytes >= tuning.sealBytes() - firstSealDiscountBytes
-            || nowNanos >= sealDeadlineNanos
-            || isEarly
+    SegmentSharing sharing = log.getHistory().getSharing();
+    sharing.setRole(selectRole());
+    boolean isFull =
+        sharing.expectsOffer(committedMark.getOffset() - sealedMark.getOffset())
+            ? unsealedBytes >= tuning.sealBytes() * 3 / 2 || nowNanos >= offerDeadlineNanos
+            : unsealedBytes >= tuning.sealBytes() - firstSealDiscountBytes
+                || nowNanos >= sealDeadlineNanos;
+    boolean isUrgent =
+        host.getLimits().isEarlySealDue(unsealedBytes)
             || (sealedMark.getOffset() < requestedOffset
                 && requestedOffset <= committedMark.getOffset())
             || log.getWalPurger().isSealDue();
-    if (sealingIndex != 0 || nowNanos < retryNanos || committedMark.index() <= sealedMark.index()) {
+    if (isSealing() || nowNanos < retryNanos || tryCopyOfferedSeal(committedMark, nowNanos)) {
       return;
     }
     if (committedMark.getOffset() == sealedMark.getOffset()) {
       if (committedMark.index() - sealedMark.index() > MAX_IDLE_ENTRIES) {
         sealedMark = committedMark;
       }
-    } else if (isDue && host.getLimits().canStartSeal()) {
-      startSeal(committedMark);
+    } else if (committedMark.index() > sealedMark.index()
+        && (isUrgent || isFull || uncopiedMark != null)
+        && host.getLimits().canStartSeal()) {
+      // With the leader's boundary, the next seal can be a copy again.
+      startSeal(uncopiedMark == null || isUrgent ? committedMark : uncopiedMark);
     }
+  }
+
+  /** Starts to offer this replica's segments, whenever it leads. */
+  void configureSharing(SegmentSharing sharing) {
+    LogTuning tuning = host.getLimits().getTuning();
+    sharing.setSettings(
+        new SegmentSharing.Settings(
+            tuning.getMinSharedRecords(),
+            MERGE_DELAY_SEAL_AGES * tuning.sealAgeNanos(),
+            offer -> log.getGroup().offerSegment(offer.encode())));
   }
 
   /**
@@ -124,7 +165,9 @@ final class LogArchiver {
    */
   boolean isIdle() {
     RaftGroup group = log.getGroup();
-    return sealingIndex == 0
+    return !isSealing()
+        && uncopiedMark == null
+        && !log.getHistory().getSharing().hasOffers()
         && sealedMark.index() <= group.getSnapshot().index()
         && !host.getLimits()
             .isEarlySealDue(group.getBytesBetween(sealedMark.index(), group.getLastIndex()));
@@ -136,6 +179,67 @@ final class LogArchiver {
       sealingIndex = 0;
       host.getLimits().addActiveSeals(-1);
     }
+    if (copyDeadlineNanos != Long.MAX_VALUE) {
+      copyDeadlineNanos = Long.MAX_VALUE;
+      log.getHistory().getSharing().abandonSealCopy();
+    }
+  }
+
+  private boolean isSealing() {
+    return sealingIndex != 0 || copyDeadlineNanos != Long.MAX_VALUE;
+  }
+
+  private SegmentSharing.Role selectRole() {
+    RaftGroup group = log.getGroup();
+    if (host.getFeatureLevel() < FeatureLevels.FIFTH
+        || group.getLeaderId() == NodeAddress.NO_NODE) {
+      return SegmentSharing.Role.ALONE;
+    }
+    return group.isLeader() ? SegmentSharing.Role.OFFERS : SegmentSharing.Role.COPIES;
+  }
+
+  /** Starts the copy of the next offered seal, or else sets {@link #uncopiedMark} to its end. */
+  private boolean tryCopyOfferedSeal(IndexedWatermark committedMark, long nowNanos) {
+    SegmentSharing sharing = log.getHistory().getSharing();
+    SegmentSharing.PeerOffer source =
+        sharing.pollSealOffer(sealedMark.getOffset(), committedMark.getOffset());
+    IndexedWatermark mark = source == null ? null : findMark(source.offer().lastOffset());
+    if (source == null || mark == null) {
+      return false;
+    }
+    boolean isAligned = source.offer().firstOffset() == sealedMark.getOffset() + 1;
+    // Early seals would undo the alignment, and each attempt would add a small segment.
+    uncopiedMark = isAligned || !host.getLimits().needsEarlySeals() ? mark : null;
+    if (isAligned
+        && sharing.tryCopySeal(
+            source,
+            log.collectBatches(sealedMark.getOffset(), mark.index()),
+            () -> onSealed(mark),
+            this::endSeal)) {
+      copyDeadlineNanos = nowNanos + COPY_TIMEOUT_NANOS;
+    }
+    return isSealing();
+  }
+
+  /** Returns the mark of the unsealed entry that ends at {@code offset}, or null if none does. */
+  private @Nullable IndexedWatermark findMark(long offset) {
+    long index = BatchSnapshot.findConsumedIndex(log.getGroup(), offset);
+    RecordBatch batch = index > sealedMark.index() ? log.getBatch(index) : null;
+    return batch == null || batch.getLastOffset() != offset
+        ? null
+        : new IndexedWatermark(
+            index, new Watermark(offset, batch.logAppendTime(), Watermark.NO_PROOF));
+  }
+
+  private void onSealed(IndexedWatermark mark) {
+    previousSealedMark = sealedMark;
+    sealedNanos = host.getNowNanos();
+    endSeal();
+    sealedMark = mark;
+    uncopiedMark = null;
+    sealDeadlineNanos = 0;
+    hasFailed = false;
+    log.updateHistoryContext();
   }
 
   /** Replicas seal at different times, so no peer may have a file for a damaged segment yet. */
@@ -155,13 +259,7 @@ final class LogArchiver {
             log.collectBatches(sealedMark.getOffset(), mark.index()),
             () -> {
               if (sealingIndex == mark.index()) {
-                previousSealedMark = sealedMark;
-                sealedNanos = host.getNowNanos();
-                endSeal();
-                sealedMark = mark;
-                sealDeadlineNanos = 0;
-                hasFailed = false;
-                log.updateHistoryContext();
+                onSealed(mark);
               }
             },
             failure -> {

@@ -23,6 +23,11 @@ public record LogTuning(
     this(sealBytes, sealAgeNanos, minCopiedRecords, 1 << 20);
   }
 
+  /** Returns the fewest offsets of a segment that followers copy from their leader. */
+  long getMinSharedRecords() {
+    return sealBytes / 1024;
+  }
+
   /** Returns the tuning of merges, whose limits are multiples of those of seals. */
   public MergeTuning deriveMergeTuning(int maxMergeCount) {
     return new MergeTuning(10 * sealAgeNanos, 2 * sealBytes, 8 * sealBytes, maxMergeCount);

@@ -8,6 +8,7 @@ import io.freshpipe.core.history.HistoryContext;
 import io.freshpipe.core.history.OldestEventTimes;
 import io.freshpipe.core.history.PartitionHistory;
 import io.freshpipe.core.history.RecoveredLog;
+import io.freshpipe.core.history.SegmentOffer;
 import io.freshpipe.core.raft.GroupStorage;
 import io.freshpipe.core.raft.LogEntry;
 import io.freshpipe.core.raft.LogSnapshot;
@@ -156,6 +157,7 @@ public final class PartitionLog implements RaftListener {
                 downstream.createBaseDeletion(committedOffset),
                 () -> group.getBlockedReason() == null),
             host.supplyStoredKeys(storage.getGroupId()));
+    archiver.configureSharing(history.getSharing());
     TailUploader tails = host.findTailUploader();
     storeMaintenance =
         tails == null
@@ -309,6 +311,11 @@ public final class PartitionLog implements RaftListener {
   @Override
   public void onIdleStateLeft() {
     downstream.leaveIdleState();
+  }
+
+  @Override
+  public void onSegmentOffer(int peerId, byte[] payload) {
+    history.getSharing().addOffer(peerId, SegmentOffer.decode(payload));
   }
 
   public void onTick(long nowNanos) {

@@ -113,10 +113,12 @@ public final class ResourceLimits {
 
   /** Returns whether memory pressure requires a log with this much unsealed data to seal now. */
   boolean isEarlySealDue(long unsealedBytes) {
+    return needsEarlySeals() && unsealedBytes * weight.getNodePartitionCount() >= getTailBytes();
+  }
+
+  boolean needsEarlySeals() {
     // The ids of a backfill can be released only once their records are sealed.
-    boolean areIdsRecalled = recentIdAccount.isRecalled();
-    return (getTailBytes() > tailLimitBytes / 3 || areIdsRecalled)
-        && unsealedBytes * weight.getNodePartitionCount() >= getTailBytes();
+    return getTailBytes() > tailLimitBytes / 3 || recentIdAccount.isRecalled();
   }
 
   /**

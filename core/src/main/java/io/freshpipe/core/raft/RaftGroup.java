@@ -328,6 +328,13 @@ public final class RaftGroup {
     hostPeerIds.forEach(peerId -> sendMessage(peerId, new RaftMessage.SealRequest(offset)));
   }
 
+  /**
+   * Passes {@code payload} to the peers' listeners, unless it is lost. It needs feature level 5.
+   */
+  public void offerSegment(byte[] payload) {
+    hostPeerIds.forEach(peerId -> sendMessage(peerId, new RaftMessage.SegmentOffer(payload)));
+  }
+
   /** Returns the highest offset through which a peer has asked this replica to seal, or 0. */
   public long getRequestedSealOffset() {
     return requestedSealOffset;
@@ -424,6 +431,7 @@ public final class RaftGroup {
       case VoteReply reply -> election.onVoteReply(reply, stamp);
       case RaftMessage.SealRequest request ->
           requestedSealOffset = Math.max(requestedSealOffset, request.offset());
+      case RaftMessage.SegmentOffer offer -> listener.onSegmentOffer(peerId, offer.payload());
       case TimeoutNow timeout -> election.onTimeoutNow(timeout.term());
       case ReportRequest request -> {
         // The peer's replica may have been deleted and created again within one incarnation.

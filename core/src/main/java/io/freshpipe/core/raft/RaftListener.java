@@ -17,6 +17,9 @@ public interface RaftListener {
 
   default void onIdleStateLeft() {}
 
+  /** Reports a peer's {@link RaftGroup#offerSegment}. */
+  default void onSegmentOffer(int peerId, byte[] payload) {}
+
   /**
    * Returns whether the log may be replaced by {@code base} now. If not, the leader offers it
    * again.

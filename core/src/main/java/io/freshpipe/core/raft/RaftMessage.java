@@ -87,6 +87,10 @@ public sealed interface RaftMessage {
   /** Asks a peer to seal its log through {@code offset}, so that the sender can copy it. */
   record SealRequest(long offset) implements RaftMessage {}
 
+  /** Tells a peer of a segment that it may copy. Only the state machine decodes the payload. */
+  @SuppressWarnings("ArrayRecordComponent") // The payload is shared, not copied or compared.
+  record SegmentOffer(byte[] payload) implements RaftMessage {}
+
   /** Tells a caught-up follower to take over the leadership. */
   record TimeoutNow(long term) implements RaftMessage {}
 

@@ -27,6 +27,7 @@ public final class RaftMessageCodec {
   private static final int REPORT = 8;
   private static final int DETACH = 9;
   private static final int SEAL_REQUEST = 10;
+  private static final int SEGMENT_OFFER = 11;
   private static final int REMOVED_VOTER_TAG = 1;
   private static final int REACHES_ALL_FOLLOWERS_TAG = 1;
   private static final int RECENT_PRE_VOTE_TAG = 1;
@@ -41,6 +42,10 @@ public final class RaftMessageCodec {
       case RaftMessage.SealRequest request -> {
         writer.writeByte(SEAL_REQUEST);
         writer.writeVarLong(request.offset());
+      }
+      case RaftMessage.SegmentOffer offer -> {
+        writer.writeByte(SEGMENT_OFFER);
+        writer.writeBytes(offer.payload());
       }
       case Append append -> writeAppend(append, writer);
       case AppendReply reply -> writeAppendReply(reply, writer);
@@ -130,6 +135,7 @@ public final class RaftMessageCodec {
           new VoteReply(reader.readVarLong(), reader.readBoolean(), reader.readBoolean());
       case DETACH -> new RaftMessage.Detach();
       case SEAL_REQUEST -> new RaftMessage.SealRequest(reader.readVarLong());
+      case SEGMENT_OFFER -> new RaftMessage.SegmentOffer(reader.readBytes());
       case TIMEOUT_NOW -> new TimeoutNow(reader.readVarLong());
       case REPORT_REQUEST -> new ReportRequest(reader.readLong(), StartIds.readFrom(reader));
       case REPORT ->
