@@ -47,3 +47,16 @@ With one DuckDB thread during the scans, one run on a quiet machine reached 61,0
 
 An independent tester (a model) found that an event got two rows if a resend added its first key, since each copy is judged by its own null fields. No node has both
 copies, so the command drops a row whose values are all in the same event's row under another entity. Conflicting copies stay, since an import needs both.
+
+## Labels from the future
+
+An independent tester (a model) wrote a label today, dated at its payment, and it entered the rows of imported payments from before its arrival. The import pass ordered every record by event time.
+It now orders a live record by the later of that and its acceptance. The property test compares both orders with a recomputation.
+
+- **Which segments does a chunk need?** A segment's last log append time bounds its delays, but for a rekey or an initial load it is days after the events, so each chunk would read all earlier segments. The reader learns the delays instead: it always meets a record at its event time first.
+- **A rekey's copies** had one rounded time, so that they share entries. A copy that was over a minute late now keeps its own. Nothing marks which kind a copy is, so times that could be the rounded one count as imported. That leaves the events accepted in an interval as long as the rekey. A mark in the order cap would close it, but segments store a cap only for capped records.
+
+## A new column on old rows
+
+A new windowless `last` ignores expired events, and was null beside older columns, with no mark. Marking every null beside a non-null older column would also mark recent events that lack the field.
+So `ExpiredValueCheck` reads the time of the older value. Only versions with such a pair pay for it, and only for a null.

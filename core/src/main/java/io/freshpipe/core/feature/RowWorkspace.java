@@ -101,6 +101,17 @@ public final class RowWorkspace {
         .toArray();
   }
 
+  /** Returns the order time of a {@code last}'s value, or {@link ExpiredValueCheck#NO_VALUE}. */
+  public long findValueTime(RowState source, long evaluatedAt, int featureIndex) {
+    return source.isOversized(evaluatedAt)
+        ? ExpiredValueCheck.NO_VALUE
+        : answerWriter
+            .listRanks(source, evaluatedAt, featureIndex)
+            .map(Updates::extractEventTime)
+            .findFirst()
+            .orElse(ExpiredValueCheck.NO_VALUE);
+  }
+
   /** Returns the {@link Fingerprints} of a {@code count_distinct}, or none if it is an estimate. */
   public long[] listFingerprints(RowState source, long evaluatedAt, int featureIndex) {
     FeaturePlan.Distinct plan = (FeaturePlan.Distinct) program.features.get(featureIndex);

@@ -185,6 +185,14 @@ final class ReadEvaluator {
         masker.maskFeatures(
             new EvaluatedRow(groups[i], key, offset, evaluatedAt), groupFeatures, groupStart);
       }
+      if (plan.mayLackExpiredValues() && groupFeatures.getSize() <= maxBytes) {
+        plan.markExpiredValues(
+            i,
+            composer.getUsedFeatures(i),
+            index -> new EvaluatedRow(groups[index], key, offset, evaluatedAt),
+            groupFeatures,
+            groupStart);
+      }
     }
     return true;
   }

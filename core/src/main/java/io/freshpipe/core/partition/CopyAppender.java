@@ -1,13 +1,12 @@
 package io.freshpipe.core.partition;
 
-import static io.freshpipe.protocol.record.RecordTimes.RESEND_WINDOW_MILLIS;
-
 import io.freshpipe.core.erasure.ErasedFields;
 import io.freshpipe.core.erasure.ErasedIdSelector;
 import io.freshpipe.core.erasure.MaskedAliases;
 import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.record.CopyTimes;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordKind;
@@ -159,10 +158,10 @@ final class CopyAppender {
   /**
    * Returns the log append time of a live event's copy. Unless its order cap matters, the time is
    * rounded up, so that many copies share an entry. An erased copy keeps the time by which its
-   * erasure covers it.
+   * erasure covers it, and a late one the time from which training rows have it.
    */
   private long selectLogAppendTime(RecordOrigin origin, boolean isErased, long leadMillis) {
-    if (isErased) {
+    if (isErased || isLateLiveEvent(origin)) {
       return Math.clamp(origin.logAppendTime(), 1, entry.logAppendTime);
     }
     long minOrderCap = origin.isCapped() ? origin.orderCap() : record.getTimeMillis() + 1;
@@ -171,6 +170,13 @@ final class CopyAppender {
         origin.isCapped() ? time : Math.max(time, roundLogAppendTime(origin)),
         1,
         entry.logAppendTime);
+  }
+
+  private boolean isLateLiveEvent(RecordOrigin origin) {
+    StreamSchema stream = eraser.catalog().findStream(record.getStreamId());
+    return CopyTimes.isLate(record.getTimeMillis(), origin.logAppendTime())
+        && stream != null
+        && !stream.getTopic().isInLoad(origin.logAppendTime());
   }
 
   private long roundLogAppendTime(RecordOrigin origin) {
@@ -183,6 +189,6 @@ final class CopyAppender {
    * Returns the highest log append time whose resend window has ended, after rounding to seconds.
    */
   private long computeMaxExpiredTime() {
-    return entry.logAppendTime - RESEND_WINDOW_MILLIS - 1000;
+    return entry.logAppendTime - CopyTimes.ROUNDED_LAG_MILLIS;
   }
 }

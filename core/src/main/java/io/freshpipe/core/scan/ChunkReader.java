@@ -22,6 +22,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.jspecify.annotations.Nullable;
 
 /** Fills a {@link Chunk} from a replica's segments and log, with one segment open at a time. */
@@ -29,12 +30,34 @@ final class ChunkReader implements Closeable {
   private static final int RECORDS_PER_STEP = 1024;
   private static final byte[] NO_EVENT_ID = new byte[0];
 
-  /** One stream's records in a segment, or without a range, the log's tail. */
+  /**
+   * One stream's records in a segment, or without a range, the log's tail.
+   *
+   * @param maxRank by event time, it omits the delays of late records
+   * @param maxDelayedSequence the highest sequence of a record that was read, and whose sequence
+   *     exceeds its event time. A fold starts at the lowest rank, so it meets each record at its
+   *     event time, before any chunk needs it. The segment's last log append time would be a static
+   *     bound, but every chunk would then read all earlier segments of a rekey or an initial load
+   */
   record Source(
       @Nullable SegmentRange range,
       ScanPass.@Nullable StreamInput input,
       Rank minRank,
-      Rank maxRank) {}
+      Rank maxRank,
+      LongAccumulator maxDelayedSequence) {
+    Source(
+        @Nullable SegmentRange range,
+        ScanPass.@Nullable StreamInput input,
+        Rank minRank,
+        Rank maxRank) {
+      this(range, input, minRank, maxRank, new LongAccumulator(Math::max, Long.MIN_VALUE));
+    }
+
+    /** Raises the maximum rank of a part of this source by the delays that are known. */
+    Rank addDelays(Rank rank) {
+      return new Rank(Math.max(rank.sequence(), maxDelayedSequence.get()), rank.offset());
+    }
+  }
 
   private final ScanPass pass;
   private final NavigableSet<byte[]> selectedKeys;
@@ -133,7 +156,7 @@ final class ChunkReader implements Closeable {
         return false;
       }
       source = sources.next();
-    } while (!chunk.overlapsRanks(source.minRank(), source.maxRank())
+    } while (!chunk.overlapsRanks(source.minRank(), source.addDelays(source.maxRank()))
         || chunk.tryEndBefore(source.minRank()));
     ScanPass.StreamInput input = source.input();
     if (source.range() == null || input == null) {
@@ -162,7 +185,7 @@ final class ChunkReader implements Closeable {
         && chunk.overlapsKeys(block.firstKey(), block.lastKey())
         && chunk.overlapsRanks(
             createRank(pass, block.minTime(), block.minOffset()),
-            createRank(pass, block.maxTime(), block.maxOffset()))
+            source.addDelays(createRank(pass, block.maxTime(), block.maxOffset())))
         && (selectedKeys.isEmpty() || block.containsAnyKey(selectedKeys));
   }
 
@@ -235,9 +258,13 @@ final class ChunkReader implements Closeable {
       return;
     }
     long time = record.getTimeMillis();
-    Rank rank = createRank(pass, time, offset);
+    Rank rank = new Rank(pass.computeSequence(input.schema(), record, offset, isBackfill), offset);
+    long knownTime = pass.isByEventTime() ? rank.sequence() : time;
+    if (knownTime > time && knownTime < pass.getEndTime()) {
+      source.maxDelayedSequence().accumulate(knownTime);
+    }
     if (time < input.startTime()
-        || time >= pass.getEndTime()
+        || knownTime >= pass.getEndTime()
         || offset < pass.getQuery().minOffset()
         || offset > pass.getQuery().maxOffset()
         || !chunk.overlapsRanks(rank, rank)

@@ -147,6 +147,16 @@ final class GroupFold {
     return true;
   }
 
+  /** See {@link RowWorkspace#findValueTime}. */
+  long findValueTime(byte[] rowKey, KeyFold.Point point, int featureIndex) {
+    KeyRows.Row row =
+        Objects.requireNonNull(selectRow(rowKey, 0, rowKey.length, point.evictionTime()));
+    RowState state = foldUpdates(row, point.sequence());
+    long time = workspace.findValueTime(state, point.evaluatedAt(), featureIndex);
+    measureWorkspace();
+    return time;
+  }
+
   private KeyRows.@Nullable Row selectRow(byte[] array, int start, int length, long evictionTime) {
     if (lastRow == null
         || !Arrays.equals(lastRowKey, 0, lastRowKey.length, array, start, start + length)) {

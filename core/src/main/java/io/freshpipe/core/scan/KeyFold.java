@@ -2,6 +2,7 @@ package io.freshpipe.core.scan;
 
 import io.freshpipe.core.expression.RowKeys;
 import io.freshpipe.core.feature.AnswerComposer;
+import io.freshpipe.core.feature.ExpiredValueCheck;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.serving.ComposerCompiler;
 import io.freshpipe.core.serving.EventArguments;
@@ -45,7 +46,8 @@ public final class KeyFold {
       ViewDefinition definition,
       AnswerComposer composer,
       List<ViewProgram> programs,
-      List<GroupFold> groups) {}
+      List<GroupFold> groups,
+      ExpiredValueCheck expiredValues) {}
 
   private final Catalog catalog;
   private final List<View> views = new ArrayList<>();
@@ -82,7 +84,8 @@ public final class KeyFold {
               entry.listGroupIds().stream()
                   .map(id -> Objects.requireNonNull(programs.get(id)))
                   .toList(),
-              viewGroups));
+              viewGroups,
+              new ExpiredValueCheck(entry, catalog)));
     }
     groups = List.copyOf(groupsById.values());
   }
@@ -183,6 +186,13 @@ public final class KeyFold {
     return new ScanRow.Answer(features.toByteArray(), false);
   }
 
+  private long findValueTime(GroupFold group, byte[] rowKey, Point point, int featureIndex) {
+    long previousBytes = group.getWorkspaceBytes();
+    long time = group.findValueTime(rowKey, point, featureIndex);
+    limitHeap(group, previousBytes);
+    return time;
+  }
+
   private ScanRow.Answer computeAnswer(
       View view, byte[] key, ReadArguments arguments, Point point) {
     byte[] rowKey =
@@ -197,9 +207,19 @@ public final class KeyFold {
               .and(_ -> groupFeatures.getSize() <= WireCodec.MAX_FEATURE_BYTES);
       GroupFold group = view.groups().get(index);
       long previousBytes = group.getWorkspaceBytes();
+      int groupStart = groupFeatures.getSize();
       // Every group must select its row, since a scan learns from that which rows it needs.
       isComplete &= group.tryWriteFeatures(rowKey, point, isFeatureUsed, groupFeatures);
       limitHeap(group, previousBytes);
+      if (isComplete && view.expiredValues().isNeeded()) {
+        view.expiredValues()
+            .markFeatures(
+                index,
+                isFeatureUsed,
+                (other, feature) -> findValueTime(view.groups().get(other), rowKey, point, feature),
+                groupFeatures,
+                groupStart);
+      }
     }
     if (!isComplete || groupFeatures.getSize() > WireCodec.MAX_FEATURE_BYTES) {
       return ScanRow.Answer.OVERSIZED;

@@ -235,9 +235,8 @@ public final class PartitionScan implements Closeable {
     for (SegmentRange range : snapshot.ranges()) {
       for (ScanPass.StreamInput input : pass.getInputs()) {
         if (range.isPurged(input.schema().id(), query.entityId())) {
-          long maxTime = range.getMaxEventTime(input.schema().id(), query.entityId());
           maxPurgedSequence =
-              Math.max(maxPurgedSequence, pass.selectSequence(maxTime, range.getLastOffset()));
+              Math.max(maxPurgedSequence, pass.computeMaxSequence(range, input.schema().id()));
         }
       }
     }
@@ -437,7 +436,7 @@ public final class PartitionScan implements Closeable {
 
   private void foldEntry(Chunk.Entry entry) {
     record.resetToStoredEvent(entry.bytes(), entry.logAppendTime(), entry.orderCap());
-    long time = pass.isByEventTime() ? record.getTimeMillis() : entry.logAppendTime();
+    long time = pass.isByEventTime() ? entry.rank().sequence() : entry.logAppendTime();
     // Release 0.2.0 stored the log append times of future-dated events that much too low.
     long evictionTime =
         query.isLookup()
@@ -446,7 +445,10 @@ public final class PartitionScan implements Closeable {
     Rank rank = entry.rank();
     if (entry.isSelected() && !rank.isBefore(yieldedRank)) {
       if (isDeferred(entry)) {
-        position.deferImportedEvent(record.getTimeMillis());
+        StreamSchema stream = Objects.requireNonNull(pass.findInput(record.getStreamId())).schema();
+        position.deferImportedEvent(
+            pass.computeKnownTime(
+                stream, record.getTimeMillis(), entry.logAppendTime(), entry.isBackfill()));
       } else if (query.kind() == ScanQuery.Kind.REKEYED_EVENTS) {
         new ScanRow(appendOrigin(entry), rank.offset(), time, List.of()).writeTo(output);
       } else {

@@ -3,7 +3,8 @@ package io.freshpipe.core.scan;
 /**
  * A record's position in the order of a fold.
  *
- * @param sequence its event time or its offset. Records with equal values do not see each other.
+ * @param sequence its offset, its event time, or the time at which it became known. Records with
+ *     equal values do not see each other.
  */
 record Rank(long sequence, long offset) implements Comparable<Rank> {
   static final Rank START = new Rank(Long.MIN_VALUE, 0);

@@ -2,11 +2,13 @@ package io.freshpipe.core.scan;
 
 import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.core.serving.EventArguments;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamTopic;
+import io.freshpipe.protocol.record.CopyTimes;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.KeyFields;
 import io.freshpipe.protocol.record.RecordTimes;
@@ -135,7 +137,7 @@ final class ScanPass {
     return inputsByStreamId.get(streamId);
   }
 
-  /** Returns the event time from which on no record is needed. */
+  /** Returns the event time, and by event time the sequence, from which no record is needed. */
   long getEndTime() {
     return endTime;
   }
@@ -146,6 +148,43 @@ final class ScanPass {
 
   long selectSequence(long eventTime, long offset) {
     return isByEventTime() ? eventTime : offset;
+  }
+
+  /** Returns the {@link Rank#sequence} of a record. By event time, it is at least that time. */
+  long computeSequence(StreamSchema stream, FieldValues record, long offset, boolean isBackfill) {
+    return isImportPass
+        ? computeKnownTime(
+            stream, record.getTimeMillis(), record.getLogAppendTimeMillis(), isBackfill)
+        : selectSequence(record.getTimeMillis(), offset);
+  }
+
+  /** Returns an upper bound on the sequences of a stream's records in {@code range}. */
+  long computeMaxSequence(SegmentRange range, int streamId) {
+    long maxTime = range.getMaxEventTime(streamId, query.entityId());
+    boolean hasLiveEvents = range.getMaxLiveEventTime(streamId, query.entityId()) > Long.MIN_VALUE;
+    return isImportPass && hasLiveEvents
+        ? Math.max(maxTime, range.getMaxLogAppendTime())
+        : selectSequence(maxTime, range.getLastOffset());
+  }
+
+  /**
+   * Returns the time after which the rows of imported events have a record: its event time, and for
+   * a live one also its acceptance. Until a rekey has ended, only a late event's is known.
+   */
+  long computeKnownTime(
+      StreamSchema stream, long eventTime, long logAppendTime, boolean isBackfill) {
+    if (isBackfill || stream.getTopic().isInLoad(logAppendTime)) {
+      return eventTime;
+    }
+    if (logAppendTime <= rekeyedTime) {
+      StreamSchema.KeyBinding key = stream.findKey(query.entityId());
+      if (!CopyTimes.isLate(eventTime, logAppendTime)
+          || (key != null
+              && CopyTimes.mayBeRounded(logAppendTime, key.addedTime(), key.rekeyedTime()))) {
+        return eventTime;
+      }
+    }
+    return Math.max(eventTime, logAppendTime - 1);
   }
 
   /** Returns a lower bound on the times of the answers. */

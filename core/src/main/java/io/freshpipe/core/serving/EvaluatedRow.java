@@ -20,9 +20,14 @@ public record EvaluatedRow(RowStore rows, byte[] key, long offset, long evaluate
         (workspace, row) -> workspace.listFingerprints(row, evaluatedAt, featureIndex));
   }
 
-  private long[] inspectRow(BiFunction<RowWorkspace, RowState, long[]> inspection) {
+  /** See {@link RowWorkspace#findValueTime}. */
+  long findValueTime(int featureIndex) {
+    return inspectRow((workspace, row) -> workspace.findValueTime(row, evaluatedAt, featureIndex));
+  }
+
+  private <T> T inspectRow(BiFunction<RowWorkspace, RowState, T> inspection) {
     RowWorkspace workspace = rows.getProgram().acquireWorkspace();
-    long[] result = inspection.apply(workspace, rows.openRow(key, offset, workspace));
+    T result = inspection.apply(workspace, rows.openRow(key, offset, workspace));
     rows.getProgram().releaseWorkspace(workspace);
     return result;
   }

@@ -2,6 +2,7 @@ package io.freshpipe.core.serving;
 
 import io.freshpipe.core.control.MinEventTimeRepair;
 import io.freshpipe.core.feature.AnswerComposer;
+import io.freshpipe.core.feature.ExpiredValueCheck;
 import io.freshpipe.core.rowstore.RowStore;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -10,6 +11,8 @@ import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.ReadArguments;
 import io.freshpipe.protocol.message.ViewFingerprint;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What all reads of one view version have in common, until the catalog changes. */
@@ -21,6 +24,7 @@ public final class ReadPlan {
   private final long rekeyedTime;
   private final @Nullable ErasedValueMasker[] maskers;
   private final ErasedGroups erasedGroups;
+  private final ExpiredValueCheck expiredValues;
   private @Nullable AnswerComposer composer;
   private long fingerprint;
   private int fingerprintPartitionCount = -1;
@@ -38,6 +42,7 @@ public final class ReadPlan {
       maskers[i] = ErasedValueMasker.createMasker(catalog, groupIds[i], surrogates);
     }
     erasedGroups = ErasedGroups.findParts(catalog, view);
+    expiredValues = new ExpiredValueCheck(view, catalog);
   }
 
   /** Returns null unless the group's features can have other entities' erased keys. */
@@ -61,6 +66,26 @@ public final class ReadPlan {
       ByteWriter features,
       int start) {
     erasedGroups.markUnkeyedFeatures(key, group, groups, groupIndex, features, start);
+  }
+
+  /** Returns whether reads need {@link #markExpiredValues}. */
+  public boolean mayLackExpiredValues() {
+    return expiredValues.isNeeded();
+  }
+
+  /** See {@link ExpiredValueCheck#markFeatures}. */
+  public void markExpiredValues(
+      int groupIndex,
+      IntPredicate isFeatureUsed,
+      IntFunction<EvaluatedRow> getRow,
+      ByteWriter features,
+      int start) {
+    expiredValues.markFeatures(
+        groupIndex,
+        isFeatureUsed,
+        (group, feature) -> getRow.apply(group).findValueTime(feature),
+        features,
+        start);
   }
 
   public ViewEntry getView() {

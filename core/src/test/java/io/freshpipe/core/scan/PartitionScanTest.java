@@ -118,10 +118,9 @@ class PartitionScanTest {
             && (keys.isEmpty() || keys.contains(event.card()))) {
           expected.put(
               event.offset(),
-              event.isImported() || kind == ScanQuery.Kind.EVENT_TIME_CONTEXTS
+              kind == ScanQuery.Kind.EVENT_TIME_CONTEXTS
                   ? computeValues(event, other -> other.time() < event.time(), event.time())
-                  : computeValues(
-                      event, other -> other.offset() < event.offset(), event.logAppendTime()));
+                  : computeArrivalValues(event, Event::isImported));
         }
       }
 
@@ -162,15 +161,28 @@ class PartitionScanTest {
     assertThat(rows).hasSizeGreaterThan(300);
     for (ScanRow row : rows) {
       Event event = events.get((int) row.offset() - 1);
-      boolean isLoaded =
-          event.logAppendTime() >= START_TIME + 500 && event.logAppendTime() <= START_TIME + 2000;
       assertThat(decodeValues(row))
           .isEqualTo(
-              event.isImported() || isLoaded
-                  ? computeValues(event, other -> other.time() < event.time(), event.time())
-                  : computeValues(
-                      event, other -> other.offset() < event.offset(), event.logAppendTime()));
+              computeArrivalValues(
+                  event,
+                  other ->
+                      other.isImported()
+                          || (other.streamId() == 1
+                              && other.logAppendTime() >= START_TIME + 500
+                              && other.logAppendTime() <= START_TIME + 2000)));
     }
+  }
+
+  /** An imported event sees no live event that was accepted after its time. */
+  private List<Object> computeArrivalValues(Event event, Predicate<Event> isImported) {
+    return isImported.test(event)
+        ? computeValues(
+            event,
+            other ->
+                other.time() < event.time()
+                    && (isImported.test(other) || other.logAppendTime() <= event.time()),
+            event.time())
+        : computeValues(event, other -> other.offset() < event.offset(), event.logAppendTime());
   }
 
   private void setTopic(StreamTopic topic) {
@@ -442,7 +454,7 @@ class PartitionScanTest {
       boolean isImported = random.nextInt(4) == 0 || offset <= importedPrefixCount;
       long time =
           isImported
-              ? START_TIME + 500L * random.nextInt(-4, 2)
+              ? START_TIME + 500L * random.nextInt(-4, seed % 4 == 1 ? 5 : 2)
               : logAppendTime - random.nextInt(1 << random.nextInt(12));
       String card = "c-" + random.nextInt(1 << random.nextInt(6));
       Long shop = random.nextInt(5) == 0 ? null : random.nextLong(shopCount);

@@ -868,6 +868,42 @@ class RekeyTest {
     test.waitUntilReady("ips", 1);
     long arrivalTime = writeEvent(createEvent(4, -150)).sourceTime();
 
+    assertThat(readTrainingAmounts())
+        .isEqualTo(
+            Map.of(
+                startTime - 300,
+                List.of(),
+                startTime - 200,
+                List.of(2L),
+                startTime - 100,
+                List.of(1L, 2L),
+                arrivalTime,
+                List.of(3L, 1L, 2L)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 600})
+  void copyOfALateEventIsInNoEarlierTrainingRow(int rekeyDelaySeconds) {
+    long arrivalTime = writeEvent(createEvent(1, -300_000)).sourceTime();
+    writeEvent(createEvent(2, -2000));
+    writeEvent(createEvent(3, -1000));
+    test.timeline.runFor(rekeyDelaySeconds * SECOND);
+    test.applyPipeline(1, NEW_KEY);
+    test.waitUntilReady("ips", 1);
+
+    assertThat(readTrainingAmounts())
+        .isEqualTo(
+            Map.of(
+                startTime - 2000,
+                List.of(),
+                startTime - 1000,
+                List.of(2L),
+                arrivalTime - 1,
+                List.of(3L, 2L)));
+  }
+
+  /** Returns the feature of each event's training row, by the time of its evaluation. */
+  private Map<Long, Object> readTrainingAmounts() {
     ViewDefinition view = test.cluster.getNewestMetadata().catalog().requireReadyView("ips", 1);
     ScanQuery query =
         new ScanQuery(
@@ -893,17 +929,7 @@ class RekeyTest {
       amountsByTime.put(
           row.time(), new Features(view, row.answers().getFirst().features()).getValue("amounts"));
     }
-    assertThat(amountsByTime)
-        .isEqualTo(
-            Map.of(
-                startTime - 300,
-                List.of(),
-                startTime - 200,
-                List.of(2L),
-                startTime - 100,
-                List.of(4L, 1L, 2L),
-                arrivalTime,
-                List.of(3L, 1L, 2L)));
+    return amountsByTime;
   }
 
   @Test
