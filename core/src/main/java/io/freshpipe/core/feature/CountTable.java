@@ -1,6 +1,8 @@
 package io.freshpipe.core.feature;
 
+import io.freshpipe.protocol.catalog.FieldType;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts values, which keep the index of their first addition. A value is a key, and for a string
@@ -28,6 +30,7 @@ final class CountTable {
   private int[] slots = NO_SLOTS;
   private int indexedCount;
   private int[] sortedIndexes = NO_SLOTS;
+  private @Nullable TopValues topValues;
 
   /** Returns the index of a value. A new one is added with the count 0, and its string copied. */
   int openValue(long key, byte[] array, int start, int length) {
@@ -53,6 +56,17 @@ final class CountTable {
     zeroCount -= counts[index] == 0 ? 1 : 0;
     counts[index] += count;
     zeroCount += counts[index] == 0 ? 1 : 0;
+    if (topValues != null && count > 0) {
+      topValues.onCountRaised(index);
+    }
+  }
+
+  /** Returns a selection that follows {@link #addCount} until {@link #clear}. */
+  TopValues getTopValues(FieldType type) {
+    if (topValues == null) {
+      topValues = new TopValues(this, type);
+    }
+    return topValues;
   }
 
   /** Adds each count of {@code other}, multiplied by {@code sign}. */
@@ -83,6 +97,7 @@ final class CountTable {
     slots = NO_SLOTS;
     indexedCount = 0;
     sortedIndexes = NO_SLOTS;
+    topValues = null;
   }
 
   /** Returns the indexes by ascending key. Every key must fit an int. */

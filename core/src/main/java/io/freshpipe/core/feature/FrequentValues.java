@@ -9,7 +9,7 @@ import io.freshpipe.protocol.record.ValueTag;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
+import java.util.stream.IntStream;
 
 /**
  * The state of {@code top_k}: a Misra-Gries summary of each bucket. A count is exact while its
@@ -27,7 +27,7 @@ final class FrequentValues extends ValueCounts {
   /** Writes the list of the {@code limit} most frequent values, and overwrites {@code value}. */
   void writeList(int limit, long time, Value value, ByteWriter output) {
     CountTable total = computeTotal(time);
-    List<Integer> indexes = selectMostFrequent(total, limit);
+    List<Integer> indexes = total.getTopValues(input.type()).selectIndexes(limit);
     output.writeByte(ValueTag.LIST);
     output.writeVarLong(indexes.size());
     for (int index : indexes) {
@@ -101,7 +101,7 @@ final class FrequentValues extends ValueCounts {
   /** Lowering the kept counts lets a value that becomes frequent later displace them. */
   @Override
   void removeRareValues(CountTable counts) {
-    List<Integer> indexes = selectMostFrequent(counts, KEPT_VALUE_COUNT + 1);
+    List<Integer> indexes = new TopValues(counts, input.type()).selectFirst(IntStream.range(0, counts.size), KEPT_VALUE_COUNT + 1);
     long decrement = counts.counts[indexes.getLast()];
     CountTable kept = new CountTable();
     for (int index : indexes.subList(0, KEPT_VALUE_COUNT)) {
@@ -110,35 +110,5 @@ final class FrequentValues extends ValueCounts {
     }
     counts.clear();
     counts.addTable(kept, 1);
-  }
-
-  /** Returns indexes by descending count, and then by ascending value. */
-  private List<Integer> selectMostFrequent(CountTable counts, int limit) {
-    Comparator<Integer> order = (left, right) -> compareEntries(counts, left, right);
-    PriorityQueue<Integer> selected = new PriorityQueue<>(order.reversed());
-    for (int i = 0; i < counts.size; i++) {
-      if (counts.counts[i] > 0
-          && (selected.size() < limit || compareEntries(counts, i, selected.element()) < 0)) {
-        selected.add(i);
-        if (selected.size() > limit) {
-          selected.remove();
-        }
-      }
-    }
-    return selected.stream().sorted(order).toList();
-  }
-
-  private int compareEntries(CountTable counts, int left, int right) {
-    if (counts.counts[left] != counts.counts[right]) {
-      return Long.compare(counts.counts[right], counts.counts[left]);
-    }
-    return switch (input.type()) {
-      case STRING -> Arrays.compareUnsigned(counts.strings[left], counts.strings[right]);
-      case DOUBLE ->
-          Double.compare(
-              Double.longBitsToDouble(counts.keys[left]),
-              Double.longBitsToDouble(counts.keys[right]));
-      case LONG, BOOLEAN -> Long.compare(counts.keys[left], counts.keys[right]);
-    };
   }
 }

@@ -43,6 +43,9 @@ final class LargeAnswerBudget {
   /** How many evaluations after a slow one are measured in CPU time, whatever their rows. */
   private static final int MEASURED_EVALUATION_COUNT = 16;
 
+  /** Most slow evaluations were descheduled, so at most this many pass between two such series. */
+  private static final int MAX_IGNORED_SLOW_COUNT = 15;
+
   private final NodeClock clock;
   private final SequencedSet<Runnable> idleListeners = new LinkedHashSet<>();
   private long remainingIdleNanos;
@@ -53,6 +56,10 @@ final class LargeAnswerBudget {
 
   private final Map<Integer, CostlyRows> costlyRowsByViewId = new HashMap<>();
   private int remainingMeasuredCount;
+
+  // The slow evaluations since the last measured series, and how many the next one waits for.
+  private int slowCount;
+  private int ignoredSlowCount;
 
   private final PermitBucket bucket = new PermitBucket(TimeUnit.MILLISECONDS.toNanos(250));
 
@@ -116,6 +123,7 @@ final class LargeAnswerBudget {
       if (largeAnswerBytes > 0) {
         bucket.charge((double) (nowNanos - startNanos + SEND_NANOS_PER_BYTE * largeAnswerBytes));
       } else if (cpuNanos > COSTLY_EVALUATION_NANOS) {
+        ignoredSlowCount = 0;
         if (remainingIdleNanos > 0) {
           remainingIdleNanos -= Math.max(cpuNanos, nowNanos - startNanos);
         } else {
@@ -147,7 +155,11 @@ final class LargeAnswerBudget {
         slowRows.putLast(row, endNanos);
         return;
       }
-      remainingMeasuredCount = MEASURED_EVALUATION_COUNT;
+      if (slowCount++ >= ignoredSlowCount) {
+        slowCount = 0;
+        ignoredSlowCount = Math.min(MAX_IGNORED_SLOW_COUNT, 2 * ignoredSlowCount + 1);
+        remainingMeasuredCount = MEASURED_EVALUATION_COUNT;
+      }
       slowRows.putLast(row, Long.MIN_VALUE);
       if (slowRows.size() > MAX_SLOW_ROW_COUNT) {
         slowRows.pollFirstEntry();

@@ -367,7 +367,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   }
 
   /** Returns the size of the chains' updates through {@code offset} that a loaded row lacks. */
-  long countMissingBytes(byte[] key, LoadRowTask.Result loaded, long offset) {
+  long countMissingBytes(byte[] key, LoadRowTask.@Nullable Result loaded, long offset) {
     return listMissingRanges(key, loaded, offset).stream()
         .mapToLong(UpdateChains.Range::getByteCount)
         .sum();

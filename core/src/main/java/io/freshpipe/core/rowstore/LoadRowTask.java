@@ -31,6 +31,7 @@ final class LoadRowTask implements SlicedTask<LoadRowTask.Result> {
   private long inputBytes;
   private int stateBytes;
   private int rangeIndex;
+  private boolean packsAnySize;
 
   /** A row with all updates up to the end of each range. */
   record Result(DetachedRow row, List<Range> ranges) {
@@ -67,9 +68,16 @@ final class LoadRowTask implements SlicedTask<LoadRowTask.Result> {
     if (leaves != null) {
       setBlocks(leaves.retain());
     }
+    inputBytes += initialRow == null ? 0 : initialRow.state().length;
     for (Range range : ranges) {
       inputBytes += range.getByteCount();
     }
+  }
+
+  /** Makes the result a packed row, which later tasks can start from without changing it. */
+  LoadRowTask requirePackedRow() {
+    packsAnySize = true;
+    return this;
   }
 
   @Override
@@ -86,7 +94,7 @@ final class LoadRowTask implements SlicedTask<LoadRowTask.Result> {
 
     while (!reader.foldChunk(row, workspace)) {
       if (rangeIndex == ranges.size()) {
-        int maxPackedBytes = CachedRows.computeMaxPackedBytes(program, base.getMemory());
+        int maxPackedBytes = packsAnySize ? Integer.MAX_VALUE : CachedRows.computeMaxPackedBytes(program, base.getMemory());
         DetachedRow result = DetachedRow.create(row, stateBytes, maxPackedBytes, workspace);
         program.releaseWorkspace(workspace);
         return new Result(result, ranges);

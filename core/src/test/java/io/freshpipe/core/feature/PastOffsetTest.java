@@ -29,6 +29,7 @@ class PastOffsetTest {
 
   // The key of each record.
   private final List<String> log = new ArrayList<>();
+  private int sliceCount;
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
@@ -83,6 +84,26 @@ class PastOffsetTest {
         assertThat(readCount(view, "busy", offset)).isEqualTo(offset);
       }
       assertThat(view.rows.manager.collectStatistics().rowLoadCount()).isOne();
+    }
+  }
+
+  @Test
+  void readsInReverseOrderFoldTheOlderUpdatesOnce() {
+    try (TestView view = createView(1 << 30)) {
+      for (int i = 0; i < 50; i++) {
+        appendRecords(view, Collections.nCopies(2000, "busy"));
+        view.rows.runHousekeeping(FreshnessBudget.NANOS);
+      }
+      appendRecords(view, Collections.nCopies(2000, "busy"));
+      assertThat(readCount(view, "busy", log.size())).isEqualTo(log.size());
+      assertThat(readCount(view, "busy", log.size() - 1)).isEqualTo(log.size() - 1);
+      int firstSliceCount = sliceCount;
+
+      for (int offset = log.size() - 2; offset > log.size() - 7; offset--) {
+        assertThat(readCount(view, "busy", offset)).isEqualTo(offset);
+      }
+
+      assertThat(sliceCount - firstSliceCount).isLessThan(firstSliceCount);
     }
   }
 
@@ -164,11 +185,12 @@ class PastOffsetTest {
     view.rows.applyUpdates(batch, NOW, log.size());
   }
 
-  private static long readCount(TestView view, String key, long offset) {
+  private long readCount(TestView view, String key, long offset) {
     LiveRows store = view.rows.getStore();
     byte[] keyBytes = key.getBytes(UTF_8);
-    if (!store.prepareRow(keyBytes, offset, () -> {})) {
-      view.rows.runTasks(WorkClass.ROW_LOAD);
+    // A waiting read tries again after a load, which may have been that of a checkpoint.
+    if (!store.prepareRow(keyBytes, offset, () -> store.prepareRow(keyBytes, offset, () -> {}))) {
+      sliceCount += view.rows.runTasks(WorkClass.ROW_LOAD);
       assertThat(store.prepareRow(keyBytes, offset, () -> {})).isTrue();
     }
     ByteWriter output = new ByteWriter();

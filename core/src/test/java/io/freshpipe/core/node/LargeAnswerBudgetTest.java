@@ -15,6 +15,7 @@ class LargeAnswerBudgetTest {
 
   private long nowNanos = 1000 * MILLISECOND;
   private long cpuNanos;
+  private int cpuReadingCount;
   private final LargeAnswerBudget budget =
       new LargeAnswerBudget(
           new NodeClock() {
@@ -25,6 +26,7 @@ class LargeAnswerBudgetTest {
 
             @Override
             public long getThreadCpuNanos() {
+              cpuReadingCount++;
               return cpuNanos;
             }
 
@@ -81,6 +83,25 @@ class LargeAnswerBudgetTest {
     for (int index = 0; index < 1000; index++) {
       assertThat(tryEvaluateRow(1, "cheap-" + index, CHEAP_NANOS, 5 * MILLISECOND)).isTrue();
     }
+  }
+
+  @Test
+  void descheduledThreadRarelyReadsItsCpuClock() {
+    for (int index = 0; index < 10_000; index++) {
+      tryEvaluateRow(1, "cheap-" + index, CHEAP_NANOS, index % 20 == 0 ? 5 * MILLISECOND : 0);
+    }
+
+    assertThat(cpuReadingCount).isLessThan(2000);
+  }
+
+  @Test
+  void costlyRowsAreFoundAfterManyDescheduledOnes() {
+    descheduledThreadDefersNoRow();
+    for (int index = 0; index < 1000; index++) {
+      tryEvaluateRow(1, "busy-" + index, 5 * MILLISECOND, 0);
+    }
+
+    assertThat(cpuNanos).isLessThan(250 * MILLISECOND);
   }
 
   @Test

@@ -174,10 +174,13 @@ public final class TestRows implements LiveRows.Owner, NodeClock, AutoCloseable 
     }
   }
 
-  public void runTasks(WorkClass workClass) {
-    while (scheduler.runNextSlice(workClass) == 0) {
+  /** Returns the number of slices. */
+  public int runTasks(WorkClass workClass) {
+    int sliceCount = 0;
+    for (; scheduler.runNextSlice(workClass) == 0; sliceCount++) {
       nowNanos++;
     }
+    return sliceCount;
   }
 
   public static <T> T runTask(SlicedTask<T> task) {
