@@ -6,8 +6,6 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.record.ValueTag;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -101,7 +99,9 @@ final class FrequentValues extends ValueCounts {
   /** Lowering the kept counts lets a value that becomes frequent later displace them. */
   @Override
   void removeRareValues(CountTable counts) {
-    List<Integer> indexes = new TopValues(counts, input.type()).selectFirst(IntStream.range(0, counts.size), KEPT_VALUE_COUNT + 1);
+    List<Integer> indexes =
+        new TopValues(counts, input.type())
+            .selectFirst(IntStream.range(0, counts.size), KEPT_VALUE_COUNT + 1);
     long decrement = counts.counts[indexes.getLast()];
     CountTable kept = new CountTable();
     for (int index : indexes.subList(0, KEPT_VALUE_COUNT)) {

@@ -94,7 +94,10 @@ final class LoadRowTask implements SlicedTask<LoadRowTask.Result> {
 
     while (!reader.foldChunk(row, workspace)) {
       if (rangeIndex == ranges.size()) {
-        int maxPackedBytes = packsAnySize ? Integer.MAX_VALUE : CachedRows.computeMaxPackedBytes(program, base.getMemory());
+        int maxPackedBytes =
+            packsAnySize
+                ? Integer.MAX_VALUE
+                : CachedRows.computeMaxPackedBytes(program, base.getMemory());
         DetachedRow result = DetachedRow.create(row, stateBytes, maxPackedBytes, workspace);
         program.releaseWorkspace(workspace);
         return new Result(result, ranges);

@@ -82,7 +82,8 @@ final class PastRows implements AutoCloseable {
     evictAllRows();
   }
 
-  private @Nullable PastRow findRowThrough(Map<ByteBuffer, PastRow> source, byte[] key, long offset) {
+  private @Nullable PastRow findRowThrough(
+      Map<ByteBuffer, PastRow> source, byte[] key, long offset) {
     PastRow row = source.get(ByteBuffer.wrap(key));
     return row != null && row.offset() <= offset && canAdvance(row.offset(), row.loaded())
         ? row
@@ -109,7 +110,10 @@ final class PastRows implements AutoCloseable {
     // The task changes the previous row, unless that is packed.
     removeRow(rowsByKey, key);
     return submitLoad(
-        key, offset, createTask(key, previous, offset), loaded -> addLoadedRow(key, offset, loaded));
+        key,
+        offset,
+        createTask(key, previous, offset),
+        loaded -> addLoadedRow(key, offset, loaded));
   }
 
   private boolean isCheckpointDue(byte[] key, @Nullable PastRow checkpoint, long minOffset) {

@@ -96,7 +96,9 @@ class LargeAnswerBudgetTest {
 
   @Test
   void costlyRowsAreFoundAfterManyDescheduledOnes() {
-    descheduledThreadDefersNoRow();
+    for (int index = 0; index < 1000; index++) {
+      tryEvaluateRow(1, "cheap-" + index, CHEAP_NANOS, 5 * MILLISECOND);
+    }
     for (int index = 0; index < 1000; index++) {
       tryEvaluateRow(1, "busy-" + index, 5 * MILLISECOND, 0);
     }

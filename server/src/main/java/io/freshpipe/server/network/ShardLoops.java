@@ -148,20 +148,27 @@ public final class ShardLoops {
             callerLoop,
             loops,
             request -> node.selectShard(request).getId().index(),
-            index -> node.getShards().get(index)::onClientRequest);
+            index -> createShardHandler(node, index));
     if (!callerLoop.equals(loops.getLast().getEventLoop())) {
       return dispatcher;
     }
     Shard ownShard = node.getShards().getLast();
+    BiConsumer<Request, Consumer<Response>> ownHandler = createShardHandler(node, loops.size() - 1);
     return (request, reply) -> {
       if (!node.selectShard(request).equals(ownShard)) {
         dispatcher.accept(request, reply);
       } else if (request instanceof Request.Read read && !read.isBeforeEvent()) {
-        loops.getLast().submitRead(read, reply, ownShard::onClientRequest);
+        loops.getLast().submitRead(read, reply, ownHandler);
       } else {
-        ownShard.onClientRequest(request, reply);
+        ownHandler.accept(request, reply);
       }
     };
+  }
+
+  private BiConsumer<Request, Consumer<Response>> createShardHandler(Node node, int index) {
+    Shard shard = node.getShards().get(index);
+    NodeLoop loop = loops.get(index);
+    return (request, reply) -> shard.onQueuedRequest(request, reply, loop.getQueueDelayNanos());
   }
 
   private boolean hasOnePartitionLoop() {
