@@ -60,7 +60,14 @@ public final class ClientListener {
       BiConsumer<Request, Consumer<Response>> handler = handlerFactory.apply(loop);
       connectionFactories.put(
           loop.getEventLoop(),
-          channel -> new ClientConnection(channel, loop, memory, clusterId, security, handler));
+          channel ->
+              new ClientConnection(
+                  channel,
+                  loop,
+                  memory,
+                  clusterId,
+                  security,
+                  new AcknowledgmentBatch(loop, handler)));
     }
     EventLoop first = loops.getFirst().getEventLoop();
     return PauseGuard.bindListener(
