@@ -3,6 +3,7 @@ package io.freshpipe.core.simulation;
 import io.freshpipe.client.Features;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,14 @@ final class FeatureChecker {
   private record Row(String key, List<Object> group) {}
 
   private record Question(Row row, long offset, long windowStart) {}
+
+  /**
+   * The event that has set another windowless feature of the stream. If it precedes the cutoff, a
+   * windowless feature without an input must be incomplete.
+   *
+   * @param isCertain false if the event has set a null, which the other feature may have ignored
+   */
+  private record Witness(long time, boolean isCertain) {}
 
   FeatureChecker(ViewHistory views) {
     this.views = views;
@@ -96,16 +105,9 @@ final class FeatureChecker {
       FeatureModel feature,
       List<Answer> answers,
       Map<String, List<TrueRecord>> recordsByKey) {
-    Map<Row, List<FeatureModel.Input>> inputsByRow = new HashMap<>();
-    answers.forEach(
-        answer ->
-            inputsByRow.computeIfAbsent(
-                answer.getRow(),
-                row ->
-                    feature.selectInputs(
-                        recordsByKey.getOrDefault(row.key(), List.of()).stream()
-                            .filter(record -> SimulatedPipeline.isInGroup(record, row.group()))
-                            .toList())));
+    Map<Row, List<FeatureModel.Input>> inputsByRow = selectInputs(feature, answers, recordsByKey);
+    IdentityHashMap<Answer, List<Witness>> witnesses =
+        findWitnesses(version, feature, answers, recordsByKey);
     long maxCutoff =
         views.getDefinedSinceMillis(version, feature)
             - SimulatedPipeline.getRetentionMillis(feature.stream())
@@ -120,6 +122,9 @@ final class FeatureChecker {
     inputsByRow
         .values()
         .forEach(inputs -> inputs.forEach(input -> cutoffs.add(Math.min(input.time(), maxCutoff))));
+    witnesses
+        .values()
+        .forEach(list -> list.forEach(witness -> cutoffs.add(Math.min(witness.time(), maxCutoff))));
     // The answer that refutes one cutoff usually refutes the next, so each pass starts with it.
     int index = 0;
     String mismatch = null;
@@ -133,15 +138,24 @@ final class FeatureChecker {
             feature.computeValue(inputsByRow.get(answer.getRow()), answer.offset(), minTime);
         boolean isIncomplete =
             feature.isIncomplete(inputsByRow.get(answer.getRow()), answer.offset(), minTime);
+        boolean isMarked = answer.features().getIncompleteFeatures().contains(feature.name());
+        if (witnesses.containsKey(answer)
+            && feature.findLastInput(inputsByRow.get(answer.getRow()), answer.offset(), minTime)
+                == null) {
+          isIncomplete |=
+              witnesses.get(answer).stream()
+                  .anyMatch(
+                      witness -> witness.time() < cutoff && (witness.isCertain() || isMarked));
+        }
         if (!answer.values().containsKey(feature.name())
-            || isIncomplete != answer.features().getIncompleteFeatures().contains(feature.name())
+            || isIncomplete != isMarked
             || !feature.areEqual(expected, answer.values().get(feature.name()))) {
           if (matchCount > maxMatchCount) {
             maxMatchCount = matchCount;
             mismatch =
                 "%s, but expected %s with the best cutoff, %d; the highest allowed is %d"
                     .formatted(
-                        describeValue(feature, answer),
+                        describeValue(feature, answer) + (isMarked ? ", incomplete" : ""),
                         expected + (isIncomplete ? ", incomplete," : ""),
                         cutoff,
                         maxCutoff);
@@ -156,6 +170,55 @@ final class FeatureChecker {
     }
     throw new InvariantViolation(
         "features match the prefix", "%s of %s is %s".formatted(feature.name(), version, mismatch));
+  }
+
+  private static Map<Row, List<FeatureModel.Input>> selectInputs(
+      FeatureModel feature, List<Answer> answers, Map<String, List<TrueRecord>> recordsByKey) {
+    Map<Row, List<FeatureModel.Input>> inputsByRow = new HashMap<>();
+    answers.forEach(
+        answer ->
+            inputsByRow.computeIfAbsent(
+                answer.getRow(),
+                row ->
+                    feature.selectInputs(
+                        recordsByKey.getOrDefault(row.key(), List.of()).stream()
+                            .filter(record -> SimulatedPipeline.isInGroup(record, row.group()))
+                            .toList())));
+    return inputsByRow;
+  }
+
+  /** Returns the witnesses of the answers in which the windowless {@code feature} is null. */
+  private IdentityHashMap<Answer, List<Witness>> findWitnesses(
+      ViewHistory.Version version,
+      FeatureModel feature,
+      List<Answer> answers,
+      Map<String, List<TrueRecord>> recordsByKey) {
+    IdentityHashMap<Answer, List<Witness>> witnesses = new IdentityHashMap<>();
+    if (feature.windowMillis() != 0) {
+      return witnesses;
+    }
+    List<Answer> nullAnswers =
+        answers.stream().filter(answer -> answer.values().get(feature.name()) == null).toList();
+    for (FeatureModel other : views.getFeatures(version)) {
+      if (other.windowMillis() != 0
+          || other.equals(feature)
+          || !other.stream().equals(feature.stream())) {
+        continue;
+      }
+      Map<Row, List<FeatureModel.Input>> inputsByRow =
+          selectInputs(other, nullAnswers, recordsByKey);
+      for (Answer answer : nullAnswers) {
+        FeatureModel.Input last =
+            other.findLastInput(inputsByRow.get(answer.getRow()), answer.offset(), Long.MIN_VALUE);
+        boolean hasValue = answer.values().get(other.name()) != null;
+        if (last != null && (hasValue || last.value() == null)) {
+          witnesses
+              .computeIfAbsent(answer, _ -> new ArrayList<>())
+              .add(new Witness(last.time(), hasValue));
+        }
+      }
+    }
+    return witnesses;
   }
 
   private static String describeValue(FeatureModel feature, Answer answer) {

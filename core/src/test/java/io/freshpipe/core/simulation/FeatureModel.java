@@ -117,6 +117,16 @@ record FeatureModel(
     };
   }
 
+  /** Returns the input that is the value of a {@code last}, or null. */
+  Input findLastInput(List<Input> inputs, long offset, long minTime) {
+    List<Input> sorted =
+        sortInputs(
+            inputs.stream()
+                .filter(input -> input.offset() <= offset && input.time() >= minTime)
+                .toList());
+    return sorted.isEmpty() ? null : sorted.getLast();
+  }
+
   boolean isIncomplete(List<Input> inputs, long offset, long minTime) {
     return FAILING_VALUE.equals(value)
         && inputs.stream()
