@@ -1,6 +1,6 @@
 # A rekey holds writes, without limit while the metadata has no quorum
 
-**Found by** an independent tester (a model). **Open:** this hold has no safe end without the metadata. With a quorum, it lasts up to 4 s, which fails a write with a shorter timeout.
+**Found by** an independent tester (a model). **Fixed** from feature level 5, by [staging](ending-a-rekey-without-a-hold.md), which also replaced the expected failures below. At level 4, this hold has no safe end without the metadata. With a quorum, it lasts up to 4 s, which fails a write with a shorter timeout.
 
 Two metadata voters were paused during a hold. The stream's writes stayed `UNKNOWN`, also in a partition that had its quorum.
 

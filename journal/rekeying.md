@@ -6,6 +6,8 @@ Producers [fan out](fan-out-not-shuffle.md), so a key that was added later had n
 
 ## Decision
 
+From feature level 5, [a handover](ending-a-rekey-without-a-hold.md) replaces the hold.
+
 One invariant: an event is either stored under its first key before the stream's writes are held, or its writer also writes the new key.
 The cluster copies the first kind, and deduplication removes the overlap. Producers at first wrote the key from the `apply` on, which [misordered events](bug-rekey-copy-follows-live-event.md).
 

@@ -14,7 +14,6 @@ import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.catalog.StreamSchema;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -274,9 +273,10 @@ final class Controller {
                   CatalogMigration.migrateCatalog(
                       metadata.catalog(), metadata.secondLevelTimeMillis()));
     }
-    // A stream's writes wait for these steps.
+    // A stream's writes or its staged records wait for these steps.
     if (delta == null
-        && metadata.catalog().streams().stream().anyMatch(StreamSchema::holdsWrites)) {
+        && metadata.catalog().streams().stream()
+            .anyMatch(stream -> stream.holdsWrites() || stream.isInHandover())) {
       delta = createRekeyDelta(metadata, timeMillis, nowNanos);
     }
     // Horizons precede commands, so that an apply after an upgrade finds one.

@@ -1,6 +1,7 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.core.rekey.RekeyReport;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.RekeyProgress;
 import io.freshpipe.protocol.catalog.RekeyProgress.Partition;
@@ -15,6 +16,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -24,8 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * On the metadata leader, starts the copies to each added key and commits their progress. Once they
- * have caught up, it holds the stream's writes for the last ones, and ends the rekey. See
- * journal/rekeying.md.
+ * have caught up, it hands the key over to the producers, and ends the rekey. At feature level 4,
+ * it holds the stream's writes for the last copies instead. See journal/rekeying.md.
  */
 public final class RekeyCoordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(RekeyCoordinator.class);
@@ -43,10 +45,15 @@ public final class RekeyCoordinator {
   private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  // Clients that read learn of the key in this time, so none of their writes is refused.
+  private static final long OFFER_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final NodeTracker tracker;
   private final ErasureRepeater erasureRepeater = new ErasureRepeater();
   // By stream id and entity id.
   private final Map<List<Integer>, HoldSchedule> schedules = new HashMap<>();
+  // Handovers run one at a time, since a log releases all of its staged records together.
+  private boolean hasHandover;
   private long checkpointDeadlineNanos = Long.MIN_VALUE;
 
   /** The timing of a rekey's holds, from when this leader found its history copied. */
@@ -91,6 +98,9 @@ public final class RekeyCoordinator {
   }
 
   private static String describePhase(RekeyProgress progress) {
+    if (progress.isHandover()) {
+      return "; handing the key over to the producers";
+    }
     if (progress.holdsWrites()) {
       return "; holding the stream's writes for the last copies";
     }
@@ -107,6 +117,7 @@ public final class RekeyCoordinator {
             metadata.catalog(),
             (_, key) ->
                 key.rekeyedTime() > completeTime - RetentionHorizons.CLOCK_ERROR_MILLIS
+                        || key.isInHandover()
                     ? key.withRekeyState(0, null)
                     : key);
     if (catalog.equals(metadata.catalog())) {
@@ -160,6 +171,7 @@ public final class RekeyCoordinator {
     if (repeated != null || !metadata.catalog().isRekeying()) {
       return repeated;
     }
+    hasHandover = metadata.catalog().streams().stream().anyMatch(StreamSchema::isInHandover);
     Catalog catalog =
         mapKeys(
             metadata.catalog(),
@@ -208,15 +220,33 @@ public final class RekeyCoordinator {
     HoldSchedule schedule = schedules.computeIfAbsent(id, _ -> new HoldSchedule(nowNanos));
     long timeoutNanos = schedule.computeTimeoutNanos(metadata.getPartitionCount(), nowNanos);
     long passNanos = findMaxPassNanos(stream, key, progress, nowNanos);
+    if (progress.isHandover()) {
+      if (progress.phase() == Phase.CONFIRMING && passNanos < Long.MAX_VALUE && timeMillis != 0) {
+        LOGGER.info(
+            "Rekeyed {} events of stream {} by {}",
+            merged.countEvents(),
+            stream.name(),
+            key.entity());
+        schedules.remove(id);
+        return key.withRekeyState(timeMillis, null);
+      }
+      Phase next =
+          findNextHandoverPhase(
+              progress, metadata, nowNanos - schedule.holdStartNanos, passNanos < Long.MAX_VALUE);
+      return next == null ? key : key.withRekeyState(0, merged.withPhase(next, version));
+    }
     if (!progress.holdsWrites()) {
       if (passNanos > timeoutNanos / 2
           || nowNanos < schedule.retryDeadlineNanos
           || timeMillis == 0
-          || stream.keys().indexOf(key) != stream.countWrittenKeys()) {
+          || hasHandover
+          || stream.keys().get(stream.keys().indexOf(key) - 1).isRekeying()) {
         return checkpoint;
       }
       schedule.holdStartNanos = nowNanos;
-      return key.withRekeyState(0, merged.withPhase(Phase.FENCING, version));
+      hasHandover = metadata.featureLevel() >= FeatureLevels.FIFTH;
+      Phase phase = hasHandover ? Phase.OFFERING : Phase.FENCING;
+      return key.withRekeyState(0, merged.withPhase(phase, version));
     }
     long heldMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - schedule.holdStartNanos);
     if (progress.phase() == Phase.FINISHING && passNanos < Long.MAX_VALUE && timeMillis != 0) {
@@ -241,6 +271,20 @@ public final class RekeyCoordinator {
     return progress.phase() == Phase.FENCING && isFenced(metadata, progress.phaseVersion())
         ? key.withRekeyState(0, merged.withPhase(Phase.FINISHING, version))
         : key;
+  }
+
+  /**
+   * Returns null unless the current phase is complete. A handover never returns to an earlier one.
+   */
+  private @Nullable Phase findNextHandoverPhase(
+      RekeyProgress progress, ClusterMetadata metadata, long elapsedNanos, boolean hasAllPasses) {
+    return switch (Objects.requireNonNull(progress.phase())) {
+      case OFFERING -> elapsedNanos >= OFFER_NANOS ? Phase.REQUIRING : null;
+      case REQUIRING -> isFenced(metadata, progress.phaseVersion()) ? Phase.COMPLETING : null;
+      case COMPLETING -> hasAllPasses ? Phase.RELEASING : null;
+      case RELEASING -> isFenced(metadata, progress.phaseVersion()) ? Phase.CONFIRMING : null;
+      case COPYING, FENCING, FINISHING, CONFIRMING -> null;
+    };
   }
 
   /**

@@ -385,7 +385,7 @@ public final class Shard {
       if (!replica.isListed() || !replica.getGroup().isLeader()) {
         continue;
       }
-      if (watermark.proofNanos() > sinceNanos) {
+      if (watermark.proofNanos() > sinceNanos && !replica.getLog().delaysRekeyEnd()) {
         offsets.put(replica.getGroup().getGroupId(), watermark.offset());
       } else {
         replica.getGroup().requestProof();

@@ -1,6 +1,7 @@
 package io.freshpipe.core.partition;
 
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.RekeyProgress;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.Request.Write;
@@ -20,6 +21,9 @@ public final class CatalogCheck {
   /** How long a write that has passed the check may wait at its leader. */
   public static final long MAX_WAIT_MILLIS =
       TimeUnit.NANOSECONDS.toMillis(PendingWrite.MAX_WAIT_NANOS);
+
+  /** A release appends all staged records in one step, beyond the limits on the log's memory. */
+  private static final long MAX_STAGED_BYTES = 8 << 20;
 
   private CatalogCheck() {}
 
@@ -48,11 +52,20 @@ public final class CatalogCheck {
       StreamSchema stream = host.getCatalog().findStream(fingerprint.streamId());
       if (stream != null
           && ((isOlder && stream.hasIdentityFieldFrom(fingerprint.fieldCount()))
-              || fingerprint.hasOtherWrittenKeys(stream))) {
+              || (fingerprint.hasOtherWrittenKeys(stream) && !mayOmitKey(fingerprint, stream)))) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Returns whether {@code fingerprint} lacks only a key that producers need not write yet. */
+  private static boolean mayOmitKey(StreamFingerprint fingerprint, StreamSchema stream) {
+    int earlierCount = stream.countWrittenKeys() - 1;
+    RekeyProgress progress = stream.keys().get(earlierCount).progress();
+    return progress != null
+        && progress.phase() == RekeyProgress.Phase.OFFERING
+        && fingerprint.hasWrittenKeyCount(stream, earlierCount);
   }
 
   /** Returns whether a view version of {@code previous} is gone, or is no longer active. */
@@ -66,11 +79,18 @@ public final class CatalogCheck {
     return false;
   }
 
-  /** Returns whether a producer's write must wait for the last copies of a rekey. */
-  static boolean isHeldByRekey(PartitionHost host, Write request) {
+  /**
+   * Returns whether a producer's write must wait for the end of a rekey. In a handover, only a
+   * backfill does, or a write to a {@code log} whose staged records have reached their limit.
+   */
+  static boolean isHeldByRekey(PartitionHost host, PartitionLog log, Write request) {
     for (StreamFingerprint fingerprint : request.streams()) {
       StreamSchema stream = host.getCatalog().findStream(fingerprint.streamId());
-      if (stream != null && stream.holdsWrites()) {
+      if (stream != null
+          && (stream.holdsWrites()
+              || (stream.isInHandover()
+                  && (request.backfill()
+                      || log.getStaging().getPendingBytes() > MAX_STAGED_BYTES)))) {
         return !request.hasCopies();
       }
     }

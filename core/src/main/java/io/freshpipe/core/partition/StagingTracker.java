@@ -16,15 +16,14 @@ final class StagingTracker {
   // For each marker, and for the log's base, the records that are staged between it and the next.
   private final NavigableMap<Long, Interval> intervalsByMarker = new TreeMap<>();
 
-  /** An added key. */
-  record Key(int streamId, int entityId) {
-    static Key of(RecordCursor record) {
-      return new Key(record.getStreamId(), record.getEntityId());
+  record AddedKey(int streamId, int entityId) {
+    static AddedKey of(RecordCursor record) {
+      return new AddedKey(record.getStreamId(), record.getEntityId());
     }
   }
 
   private static final class Interval {
-    final Map<Key, Long> firstOffsets = new HashMap<>();
+    final Map<AddedKey, Long> firstOffsets = new HashMap<>();
     // An upper bound, since it ignores discarded entries.
     long byteCount;
 
@@ -43,7 +42,7 @@ final class StagingTracker {
       intervalsByMarker.put(0L, new Interval());
     }
     Interval last = intervalsByMarker.lastEntry().getValue();
-    last.firstOffsets.putIfAbsent(Key.of(StagedRecord.openOriginal(record)), batchOffset);
+    last.firstOffsets.putIfAbsent(AddedKey.of(StagedRecord.openOriginal(record)), batchOffset);
     last.byteCount += record.getRecordLength();
   }
 
@@ -65,7 +64,7 @@ final class StagingTracker {
   }
 
   /** Returns the keys that have a pending record at the log's end. */
-  Set<Key> getPendingKeys() {
+  Set<AddedKey> getPendingKeys() {
     return intervalsByMarker.isEmpty()
         ? Set.of()
         : intervalsByMarker.lastEntry().getValue().firstOffsets.keySet();

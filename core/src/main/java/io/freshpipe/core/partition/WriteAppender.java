@@ -1,9 +1,12 @@
 package io.freshpipe.core.partition;
 
 import io.freshpipe.core.partition.Deduplicator.Result;
+import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordOrigin;
 import io.freshpipe.protocol.record.RecordTimes;
+import io.freshpipe.protocol.record.StagedRecord;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -20,12 +23,18 @@ final class WriteAppender {
   private final WriteDeque commitQueue;
   private final RecordCursor cursor = new RecordCursor();
   private final OrderCaps orderCaps = new OrderCaps();
+  private final RecordStager stager;
 
   WriteAppender(PartitionLog log, PartitionHost host, WriteGuard guard, WriteDeque commitQueue) {
     this.log = log;
     this.host = host;
     this.guard = guard;
     this.commitQueue = commitQueue;
+    stager = new RecordStager(log, host, this::appendReleasedRecords);
+  }
+
+  RecordStager getStager() {
+    return stager;
   }
 
   /** Appends one write in entries of its own. */
@@ -84,6 +93,42 @@ final class WriteAppender {
     entry.close(commitQueue);
   }
 
+  /**
+   * Appends staged records, which keep the times of their staging. They have passed the erasure
+   * filter, and only a record that was appended since then can make one a duplicate.
+   */
+  private void appendReleasedRecords(PendingWrite write) {
+    write.hashIds(cursor, new ByteWriter());
+    OpenEntry entry = new OpenEntry(log, host, orderCaps, false, write.getByteCount(), List.of());
+    Deduplicator deduplicator =
+        new Deduplicator(
+            write,
+            Objects.requireNonNull(log.getRecentIds()),
+            host.getCatalog(),
+            entry.logAppendTime);
+    write.resetCursor(cursor);
+    for (RecordOrigin origin : write.request.origins()) {
+      cursor.next();
+      deduplicator.selectNextRecord();
+      switch (deduplicator.classifyRecord(cursor)) {
+        case NEW -> {
+          long leadMillis = entry.selectCopyLead(origin, /* isErased= */ false);
+          long time =
+              origin.isCapped()
+                  ? Math.min(origin.orderCap() - leadMillis, entry.logAppendTime)
+                  : origin.logAppendTime();
+          deduplicator.addCopiedEvent(cursor.getTimeMillis(), entry.getNextOffset(), false, time);
+          entry.addCopy(cursor, false, time, leadMillis);
+        }
+        case RETIMED_RESEND ->
+            entry.addAlias(cursor, deduplicator.addAlias(cursor.getTimeMillis()));
+        case EXACT_RESEND -> {}
+      }
+    }
+    deduplicator.finishWrite();
+    entry.close(commitQueue);
+  }
+
   private void addRecords(PendingWrite write, OpenEntry entry) {
     Catalog catalog = host.getCatalog();
     Deduplicator deduplicator =
@@ -124,6 +169,11 @@ final class WriteAppender {
 
   private void addEvent(RecordCursor record, Deduplicator deduplicator, OpenEntry entry) {
     PendingWrite write = deduplicator.getWrite();
+    if (stager.mustStage(record)) {
+      entry.addRecord(StagedRecord.wrapRecord(record), write);
+      log.requestTicks();
+      return;
+    }
     deduplicator.addEvent(
         record.getTimeMillis(), entry.getNextOffset(), entry.computeBatchIdOrTag(write));
     if (!write.request.backfill()) {

@@ -59,7 +59,7 @@ final class WriteGuard {
 
   /** Returns whether the write's encoding is current, and no rekey holds it; otherwise fails it. */
   boolean checkEncoding(PendingWrite write) {
-    if (CatalogCheck.isHeldByRekey(host, write.request)) {
+    if (CatalogCheck.isHeldByRekey(host, log, write.request)) {
       failWrite(write, ErrorCode.THROTTLED, "a rekey of the stream is copying its last events");
       return false;
     }

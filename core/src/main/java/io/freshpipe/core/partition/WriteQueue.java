@@ -109,6 +109,7 @@ final class WriteQueue {
         && liveAdmission.getWaitingWrites().isEmpty()
         && backfill.getWaitingWrites().isEmpty()
         && lookups.getLookupCount() == 0
+        && !appender.getStager().needsTicks()
         && !isAppendDelayed);
   }
 
@@ -117,10 +118,21 @@ final class WriteQueue {
     liveAdmission.admitWrites();
     backfill.admitWrites();
     lookups.onTick();
+    if (appender.getStager().needsTicks() && canReleaseRecords()) {
+      appender.getStager().releaseIfDue();
+    }
     if (isAppendDelayed) {
       isAppendDelayed = false;
       host.scheduleAppend(appendTask);
     }
+  }
+
+  /** A memory limit does not apply, since no seal can free memory before the release. */
+  private boolean canReleaseRecords() {
+    WriteGuard.Refusal refusal = guard.findRefusal();
+    return (refusal == null || refusal.code() == null)
+        && log.getStarts().findWriteBlockedReason() == null
+        && !log.awaitsIdIndex();
   }
 
   DuplicateLookups getLookups() {

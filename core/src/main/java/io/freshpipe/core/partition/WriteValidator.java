@@ -107,7 +107,7 @@ final class WriteValidator {
     write.validatedVersion = host.getMetadataVersion();
     write.validatedPartitionCount = host.getPartitionCount();
     write.arrivalIndex = log.getGroup().getLastIndex();
-    if (CatalogCheck.isHeldByRekey(host, request)) {
+    if (CatalogCheck.isHeldByRekey(host, log, request)) {
       heldWrites.addLast(write);
       log.requestTicks();
       return true;
@@ -151,7 +151,7 @@ final class WriteValidator {
   /** Passes on or refuses the writes whose hold has ended or timed out. */
   void releaseHeldWrites() {
     while (!heldWrites.isEmpty()
-        && (!CatalogCheck.isHeldByRekey(host, heldWrites.getFirst().request)
+        && (!CatalogCheck.isHeldByRekey(host, log, heldWrites.getFirst().request)
             || host.getNowNanos() - heldWrites.getFirst().arrivalNanos > MAX_HOLD_NANOS)) {
       forwardWrite(heldWrites.removeFirst());
     }

@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has the events of the partitions that a node leads copied to added keys, one range of offsets at
- * a time: first the history, then the later events, and the last ones while writes are held. A new
- * leader continues from the progress in the catalog. It runs on the control loop.
+ * a time: first the history, then the later events, and the last ones once no write lacks the key.
+ * A new leader continues from the progress in the catalog. It runs on the control loop.
  */
 public final class RekeyWorker {
   /**
@@ -41,6 +41,12 @@ public final class RekeyWorker {
 
   /** A pass sends a write from each node to each partition, so frequent ones delay live traffic. */
   private static final long PASS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * Producers have written the key of the newest events that the last pass covers. A copy that
+   * overtook such a record would make its first write a duplicate.
+   */
+  private static final long LAST_PASS_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final Host host;
   private final Executor eventLoop;
@@ -59,7 +65,8 @@ public final class RekeyWorker {
   public interface Host {
     /**
      * Replies with an offset for each partition that the node leads, if it is proven to cover every
-     * record that the log accepted before {@code sinceNanos}.
+     * record that the log accepted before {@code sinceNanos}. It omits a log with staged records
+     * whose release a rekey is confirming.
      */
     void collectProvenOffsets(long sinceNanos, Consumer<Map<Integer, Long>> reply);
 
@@ -125,10 +132,10 @@ public final class RekeyWorker {
     private final JobId id;
     private final Map<Integer, Partition> localProgress = new TreeMap<>();
     private final Set<Integer> runningPartitions = new HashSet<>();
-    // Of the partitions that the node leads, and in the phase FINISHING, of those that it has led.
+    // Of the partitions that the node leads, and in a last pass, of those that it has led.
     private final Map<Integer, Pass> passes = new TreeMap<>();
     private RekeyProgress committed;
-    // In the phase FINISHING, no leader appends a producer's write after this time.
+    // In a last pass, no leader appends a write that lacks the key after this time.
     private long phaseNanos = nowNanos;
     private long pollDeadlineNanos = Long.MIN_VALUE;
     private long retryDeadlineNanos = Long.MIN_VALUE;
@@ -178,11 +185,14 @@ public final class RekeyWorker {
     }
 
     void pollPartitions() {
-      if (isPollPending || nowNanos < pollDeadlineNanos || committed.phase() == Phase.FENCING) {
+      if (isPollPending
+          || nowNanos < pollDeadlineNanos
+          || (committed.phase() != Phase.COPYING && !isFinishing())) {
         return;
       }
       isPollPending = true;
-      pollDeadlineNanos = nowNanos + (isFinishing() ? 0 : POLL_INTERVAL_NANOS);
+      pollDeadlineNanos =
+          nowNanos + (committed.phase() == Phase.FINISHING ? 0 : POLL_INTERVAL_NANOS);
       long phaseVersion = committed.phaseVersion();
       long pollNanos = nowNanos;
       host.collectProvenOffsets(
@@ -196,8 +206,11 @@ public final class RekeyWorker {
           });
     }
 
+    /** Returns whether the phase has one pass. That of {@code CONFIRMING} copies nothing. */
     private boolean isFinishing() {
-      return committed.phase() == Phase.FINISHING;
+      return committed.phase() == Phase.FINISHING
+          || committed.phase() == Phase.COMPLETING
+          || committed.phase() == Phase.CONFIRMING;
     }
 
     private void updatePasses(Map<Integer, Long> provenOffsets, long pollNanos) {
@@ -215,7 +228,9 @@ public final class RekeyWorker {
                 || (!isFinishing()
                     && last.hasEnded
                     && pollNanos - last.startNanos >= PASS_INTERVAL_NANOS)) {
-              passes.put(partition, new Pass(offset, pollNanos, last));
+              passes.put(
+                  partition,
+                  new Pass(committed.phase() == Phase.CONFIRMING ? 0 : offset, pollNanos, last));
             }
           });
     }
@@ -242,6 +257,8 @@ public final class RekeyWorker {
           .filter(
               partition ->
                   !runningPartitions.contains(partition)
+                      && (committed.phase() != Phase.COMPLETING
+                          || nowNanos - getPass(partition).startNanos >= LAST_PASS_DELAY_NANOS)
                       && getProgress(partition).copiedOffset() < getEndOffset(partition, isHistory))
           .sorted(
               Comparator.<Integer>comparingDouble(

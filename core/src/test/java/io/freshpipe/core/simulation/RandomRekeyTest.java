@@ -44,6 +44,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * seeds.
  */
 class RandomRekeyTest {
+  private static final List<Phase> HANDOVER_PHASES =
+      List.of(Phase.OFFERING, Phase.REQUIRING, Phase.COMPLETING, Phase.RELEASING, Phase.CONFIRMING);
   private static final int IP_COUNT = 7;
   private static final String ERASED_IP = "ip-0";
   private static final String ERASED_CARD = "c-0";
@@ -143,7 +145,7 @@ class RandomRekeyTest {
     }
   }
 
-  /** The faults begin near the hold, and the load lasts until after the rekey. */
+  /** The faults begin in any phase of the handover, and the load lasts until after the rekey. */
   @ParameterizedTest
   @MethodSource("listSeeds")
   void tiesOfOneFirstKeyFollowTheOrderOfTheCalls(long seed) {
@@ -157,12 +159,7 @@ class RandomRekeyTest {
       writeTies(client, timeline.getWallMillis(), results);
       timeline.runFor(500 * MILLISECOND);
       applyKey();
-      assertThat(
-              timeline.runUntil(
-                  () -> fixture.findKey() != null && fixture.isInPhase(Phase.FENCING),
-                  150 * SECOND,
-                  MILLISECOND))
-          .isTrue();
+      fixture.waitUntilPhase(HANDOVER_PHASES.get(random.nextInt(HANDOVER_PHASES.size())));
       if (seed % 3 != 0) {
         timeline.runFor(random.nextLong(100 * MILLISECOND));
         SimulatedMachine machine = cluster.pickMachine();

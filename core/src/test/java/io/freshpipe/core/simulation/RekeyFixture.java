@@ -1,6 +1,9 @@
 package io.freshpipe.core.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.freshpipe.core.rekey.RekeyWorker;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.RekeyProgress;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewEntry;
@@ -8,6 +11,7 @@ import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.scan.RekeyRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 
 /** A cluster whose nodes rekey, with a stream that can gain the key {@code ip}. */
 final class RekeyFixture implements AutoCloseable {
@@ -32,6 +36,7 @@ final class RekeyFixture implements AutoCloseable {
   final SimulatedRekeyWorkers workers;
   final List<RekeyRange> startedRanges = new ArrayList<>();
   boolean areLastCopiesStalled;
+  long stallNanos = 3 * Timeline.SECOND;
 
   RekeyFixture(DirectedCluster test, long rangeOffsets) {
     this.test = test;
@@ -50,6 +55,17 @@ final class RekeyFixture implements AutoCloseable {
     workers.startWorkers();
   }
 
+  /** Returns a fixture at feature level 4, where a rekey holds writes for its last copies. */
+  static RekeyFixture createWithHold() {
+    return new RekeyFixture(
+        new DirectedCluster(
+            SimulatedCluster.createAtFeatureLevel(
+                new SplittableRandom(1),
+                SimulatedCluster.Shape.SINGLE_PARTITION,
+                FeatureLevels.FOURTH)),
+        10);
+  }
+
   StreamSchema.KeyBinding findKey() {
     return cluster.getNewestMetadata().catalog().findStream(STREAM).findKey(IP_ENTITY_ID);
   }
@@ -57,6 +73,20 @@ final class RekeyFixture implements AutoCloseable {
   boolean isInPhase(RekeyProgress.Phase phase) {
     RekeyProgress progress = findKey().progress();
     return progress != null && progress.phase() == phase;
+  }
+
+  boolean isCopyingLastEvents() {
+    return isInPhase(RekeyProgress.Phase.COMPLETING) || isInPhase(RekeyProgress.Phase.FINISHING);
+  }
+
+  void waitUntilPhase(RekeyProgress.Phase phase) {
+    assertThat(
+            timeline.runUntil(
+                () -> findKey() != null && isInPhase(phase),
+                150 * Timeline.SECOND,
+                Timeline.MILLISECOND))
+        .as("the rekey reaches %s", phase)
+        .isTrue();
   }
 
   boolean isViewReady() {
@@ -72,8 +102,8 @@ final class RekeyFixture implements AutoCloseable {
   private RekeyWorker.Copier wrapCopier(RekeyWorker.Copier copier) {
     return (range, callback) -> {
       startedRanges.add(range);
-      if (areLastCopiesStalled && isInPhase(RekeyProgress.Phase.FINISHING)) {
-        timeline.schedule(3 * Timeline.SECOND, () -> copier.copyRange(range, callback));
+      if (areLastCopiesStalled && isCopyingLastEvents()) {
+        timeline.schedule(stallNanos, () -> copier.copyRange(range, callback));
       } else {
         copier.copyRange(range, callback);
       }

@@ -11,9 +11,7 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.node.Fault;
-import io.freshpipe.protocol.catalog.RekeyProgress.Phase;
 import io.freshpipe.protocol.message.Stage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,38 +37,6 @@ class RekeyLimitsTest {
   @AfterEach
   void closeCluster() {
     fixture.close();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A leader cannot know whether the rekey has ended, so only the metadata ends a hold",
-      withExceptions = TimeoutException.class)
-  void holdEndsWithoutAMetadataQuorum() throws TimeoutException {
-    int nodeCount = 6;
-    startCluster(nodeCount, nodeCount);
-    ClusterMetadata metadata = test.cluster.getNewestMetadata();
-    List<Integer> stoppedIds = metadata.metadataPlacement().hosts().subList(0, 2);
-    int partition =
-        IntStream.range(0, nodeCount)
-            .filter(
-                each ->
-                    metadata.getPlacement(each).hosts().stream().noneMatch(stoppedIds::contains))
-            .findFirst()
-            .orElseThrow();
-    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 0));
-    assertThat(
-            test.timeline.runUntil(
-                () -> fixture.isInPhase(Phase.FINISHING), 30 * SECOND, Timeline.MILLISECOND))
-        .isTrue();
-    stoppedIds.forEach(id -> test.cluster.getMachines().get(id - 1).killProcess());
-    test.timeline.runFor(15 * SECOND);
-
-    WriteResult result =
-        writeWithTimeout(DirectedCluster.findKey(partition, nodeCount), Duration.ofSeconds(10));
-    if (!result.isAcknowledged()) {
-      assertThat(result.error()).contains("rekey");
-      throw new TimeoutException(result.error());
-    }
   }
 
   @Test
@@ -274,38 +239,20 @@ class RekeyLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Leaders hold the stream's writes while the last copies run",
-      withExceptions = TimeoutException.class)
-  void writeWithAShortTimeoutSucceedsDuringTheLastCopies() throws TimeoutException {
-    startCluster(3, 1);
-    fixture.areLastCopiesStalled = true;
-    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 0));
-
-    for (int count = 0; count < 1000; count++) {
-      WriteResult result = writeWithTimeout("c" + count, Duration.ofMillis(500));
-      if (!result.isAcknowledged()) {
-        assertThat(fixture.isInPhase(Phase.FINISHING)).isTrue();
-        throw new TimeoutException(result.error());
-      }
-    }
-  }
-
-  @Test
   void holdDelaysNoWriteOfAnotherStreamAndKey() throws TimeoutException {
-    writeLoginsDuringAHold("other");
+    startClusterWithHold();
+    writeLoginsDuringTheLastCopies("other");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A key's events from one client are appended in order, also across streams",
-      withExceptions = TimeoutException.class)
-  void holdDelaysNoWriteOfAnotherStream() throws TimeoutException {
-    writeLoginsDuringAHold("c");
+  void handoverDelaysNoWriteOfAnotherStream() throws TimeoutException {
+    startCluster(3, 1);
+    writeLoginsDuringTheLastCopies("c");
   }
 
   @Test
   void holdKeepsTheOrderOfAKeysEventsAcrossStreams() {
+    startClusterWithHold();
     startStalledRekeyBesideLogins();
     Random random = new Random(1);
     Map<String, List<List<WriteResult>>> resultsByCard = new HashMap<>();
@@ -382,7 +329,7 @@ class RekeyLimitsTest {
   }
 
   /** Each login follows a payment of the card {@code c}, and one of a new card. */
-  private void writeLoginsDuringAHold(String card) throws TimeoutException {
+  private void writeLoginsDuringTheLastCopies(String card) throws TimeoutException {
     startStalledRekeyBesideLogins();
     int heldCount = 0;
     for (int count = 0; count < 1000; count++) {
@@ -399,9 +346,9 @@ class RekeyLimitsTest {
               List.of(Map.of("event_id", count, "event_time", startTime, "card", card)),
               WriteOptions.DEFAULT.withTimeout(Duration.ofMillis(500)));
       test.waitUntil(() -> !results.isEmpty());
-      heldCount += fixture.isInPhase(Phase.FINISHING) ? 1 : 0;
+      heldCount += fixture.isCopyingLastEvents() ? 1 : 0;
       if (!results.getFirst().isAcknowledged()) {
-        assertThat(fixture.isInPhase(Phase.FINISHING)).isTrue();
+        assertThat(fixture.isCopyingLastEvents()).isTrue();
         throw new TimeoutException(results.getFirst().error());
       }
     }
@@ -409,27 +356,23 @@ class RekeyLimitsTest {
   }
 
   private void startStalledRekeyBesideLogins() {
-    startCluster(3, 1);
     test.applyPipeline(
         1, "streams: {logins: {retention: 35d, fields: {card: string}, keys: {card: card}}}");
     fixture.areLastCopiesStalled = true;
     test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 0));
   }
 
-  private WriteResult writeWithTimeout(String card, Duration timeout) {
-    List<WriteResult> results =
-        test.startWrite(
-            client,
-            STREAM,
-            List.of(Map.of("event_id", "e", "event_time", startTime, "card", card)),
-            WriteOptions.DEFAULT.withTimeout(timeout));
-    test.waitUntil(() -> !results.isEmpty());
-    return results.getFirst();
+  private void startCluster(int nodeCount, int partitionCount) {
+    useFixture(new RekeyFixture(new DirectedCluster(nodeCount, partitionCount), 10));
   }
 
-  private void startCluster(int nodeCount, int partitionCount) {
-    test = new DirectedCluster(nodeCount, partitionCount);
-    fixture = new RekeyFixture(test, 10);
+  private void startClusterWithHold() {
+    useFixture(RekeyFixture.createWithHold());
+  }
+
+  private void useFixture(RekeyFixture newFixture) {
+    fixture = newFixture;
+    test = fixture.test;
     client = test.connectClient();
     startTime = test.timeline.getWallMillis() / 1000 * 1000 - 999;
   }

@@ -14,8 +14,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class RekeyStatusTest {
-  private final DirectedCluster test = new DirectedCluster(3, 2);
-  @AutoClose private final RekeyFixture fixture = new RekeyFixture(test, 100);
+  private DirectedCluster test = new DirectedCluster(3, 2);
+  @AutoClose private RekeyFixture fixture = new RekeyFixture(test, 100);
 
   @Test
   void statusNamesWhyCopiesAreThrottled() {
@@ -59,6 +59,9 @@ class RekeyStatusTest {
 
   @Test
   void statusAndATimedOutWriteNameTheHold() {
+    fixture.close();
+    fixture = RekeyFixture.createWithHold();
+    test = fixture.test;
     writeEvent();
     fixture.areLastCopiesStalled = true;
     test.applyPipeline(1, RekeyFixture.NEW_KEY);

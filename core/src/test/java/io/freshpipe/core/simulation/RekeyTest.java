@@ -69,9 +69,9 @@ class RekeyTest {
           features: {addresses: {stream: payments, function: last_n, n: 10, value: ip, window: 1d}}
       """;
 
-  private final DirectedCluster test = new DirectedCluster(3, 1);
-  private final RekeyFixture fixture = new RekeyFixture(test, 10);
-  private final SimulatedClient client = test.connectClient();
+  private DirectedCluster test = new DirectedCluster(3, 1);
+  private RekeyFixture fixture = new RekeyFixture(test, 10);
+  private SimulatedClient client = test.connectClient();
   private final long startTime = test.timeline.getWallMillis() / 1000 * 1000 + 1;
 
   @AfterEach
@@ -118,6 +118,7 @@ class RekeyTest {
 
   @Test
   void lastCopiesWaitUntilTwoReplicasHaveStoredTheHold() {
+    useFourthLevel();
     List<SimulatedMachine> machines = test.cluster.getMachines().subList(1, 3);
     machines.forEach(machine -> machine.setIoErrorProbability(1));
     test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 0));
@@ -370,6 +371,7 @@ class RekeyTest {
 
   @Test
   void holdEndsIfTheLastCopiesStall() {
+    useFourthLevel();
     fixture.areLastCopiesStalled = true;
     test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 0));
     int count = 0;
@@ -386,13 +388,14 @@ class RekeyTest {
   }
 
   @Test
-  void writesAreNotHeldWhileTheCopiesArePaused() {
+  void handoverDoesNotStartWhileTheCopiesArePaused() {
     test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 0));
     test.runCommand(1, new AdminCommand.Pause("ips", 1));
     writeEvent(createEvent(1, 0));
 
     assertThat(
-            test.timeline.runUntil(() -> fixture.isInPhase(Phase.FENCING), 3 * SECOND, MILLISECOND))
+            test.timeline.runUntil(
+                () -> fixture.isInPhase(Phase.OFFERING), 3 * SECOND, MILLISECOND))
         .isFalse();
     assertThat(fixture.findKey().isRekeying()).isTrue();
     assertThat(fixture.findKey().progress().isHistoryCopied()).isTrue();
@@ -581,6 +584,8 @@ class RekeyTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 200})
   void eventIsCopiedAfterTheAliasOfItsResend(int pauseSeconds) {
+    // A stalled hold keeps the rekey from ending before the pause.
+    useFourthLevel();
     Map<String, Object> event = new HashMap<>(createEvent(1, -100));
     event.put("device", "d");
     EncodedEvent encoded = client.encodePayment(event);
@@ -977,5 +982,12 @@ class RekeyTest {
     ReadResult result = test.readKey(client, new KeyRead("ips", IP));
     assertThat(result.status()).as("%s", result).isEqualTo(ReadStatus.FRESH);
     return result.features().getValue("amounts");
+  }
+
+  private void useFourthLevel() {
+    fixture.close();
+    fixture = RekeyFixture.createWithHold();
+    test = fixture.test;
+    client = test.connectClient();
   }
 }

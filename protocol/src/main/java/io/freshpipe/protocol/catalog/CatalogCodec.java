@@ -22,8 +22,13 @@ public final class CatalogCodec {
   private static final int STORED_FORMAT_VERSION = 1;
   private static final int REJECTS_UNKNOWN_FIELDS_FLAG = 1;
   private static final int KEY_TIMES_FLAG = 2;
-  // Release 0.3.0 ignores it.
+
   private static final int KEEPS_EMPTY_VALUES_FLAG = 4;
+
+  // Stands for the end time of a rekey in its handover, so that release 0.4.0 writes the key too.
+  private static final long HANDOVER_TIME = 1;
+  private static final RekeyProgress HANDOVER =
+      new RekeyProgress(0, List.of(), RekeyProgress.Phase.REQUIRING, 0);
 
   private static final StreamSchema DROPPED_STREAM =
       new StreamSchema(0, "", 0, List.of(), List.of(), "", "", List.of());
@@ -109,7 +114,7 @@ public final class CatalogCodec {
     if (hasAddedKey) {
       for (KeyBinding key : stream.keys()) {
         output.writeVarLong(key.addedTime());
-        output.writeVarLong(key.rekeyedTime());
+        output.writeVarLong(key.isInHandover() ? HANDOVER_TIME : key.rekeyedTime());
       }
     }
     RetentionGrowth growth = stream.retentionGrowth();
@@ -149,13 +154,16 @@ public final class CatalogCodec {
   }
 
   private static KeyBinding readKeyTimes(KeyBinding key, ByteReader input) {
+    long addedTime = input.readVarLong();
+    long rekeyedTime = input.readVarLong();
+    boolean isInHandover = rekeyedTime == HANDOVER_TIME;
     return new KeyBinding(
         key.entityId(),
         key.entity(),
         key.fieldIndex(),
-        input.readVarLong(),
-        input.readVarLong(),
-        null);
+        addedTime,
+        isInHandover ? 0 : rekeyedTime,
+        isInHandover ? HANDOVER : null);
   }
 
   private static void writeFields(List<Field> fields, ByteWriter output) {

@@ -98,7 +98,8 @@ public record StreamSchema(
    */
   public int countWrittenKeys() {
     int count = 0;
-    while (count < keys.size() && !keys.get(count).isRekeying()) {
+    while (count < keys.size()
+        && (!keys.get(count).isRekeying() || keys.get(count).isInHandover())) {
       count++;
     }
     return count;
@@ -109,6 +110,11 @@ public record StreamSchema(
     int index = countWrittenKeys();
     RekeyProgress progress = index < keys.size() ? keys.get(index).progress() : null;
     return progress != null && progress.holdsWrites();
+  }
+
+  /** Returns whether producers write a key whose rekey has not ended. */
+  public boolean isInHandover() {
+    return keys.get(countWrittenKeys() - 1).isInHandover();
   }
 
   public @Nullable KeyBinding findKey(int entityId) {
@@ -330,7 +336,8 @@ public record StreamSchema(
    * @param addedTime the cluster time at which an existing stream gained the key, or 0
    * @param rekeyedTime the cluster time from which an added key has had all earlier events, and
    *     producers write it; or 0
-   * @param progress null unless those events are being copied, and in a client's catalog
+   * @param progress null unless those events are being copied. A client's catalog has only that of
+   *     a handover
    * @param keepsEmptyValue whether an added key's empty string is stored also in an event that has
    *     no earlier key. It needs feature level 4
    * @param nextErasureId the id that separates the erasures before the key's addition from the
@@ -383,6 +390,10 @@ public record StreamSchema(
     /** Returns whether the key still lacks some of the stream's events. */
     public boolean isRekeying() {
       return addedTime != 0 && rekeyedTime == 0;
+    }
+
+    public boolean isInHandover() {
+      return progress != null && progress.isHandover();
     }
 
     public boolean hasSameDefinition(KeyBinding other) {

@@ -17,7 +17,7 @@ public record StreamFingerprint(int streamId, int fieldCount, long hash) {
     List<StreamSchema.KeyBinding> keys = stream.keys();
     int writtenCount = stream.countWrittenKeys();
     for (int count = keys.size(); count > 0 && fieldCount <= stream.fields().size(); count--) {
-      if (count != writtenCount && hash == computeHash(stream, count, fieldCount)) {
+      if (count != writtenCount && hasWrittenKeyCount(stream, count)) {
         return true;
       }
       if (keys.get(count - 1).addedTime() == 0) {
@@ -25,6 +25,11 @@ public record StreamFingerprint(int streamId, int fieldCount, long hash) {
       }
     }
     return false;
+  }
+
+  /** Returns whether this describes {@code stream} with its first {@code keyCount} keys. */
+  public boolean hasWrittenKeyCount(StreamSchema stream, int keyCount) {
+    return hash == computeHash(stream, keyCount, fieldCount);
   }
 
   public static StreamFingerprint of(StreamSchema stream, int fieldCount) {
