@@ -70,8 +70,7 @@ public final class FreshpipeClient implements AutoCloseable {
   private final long maxBlockNanos;
   private final Duration connectTimeout;
   private final Map<SourceName, SourceTracker> trackersBySource = new ConcurrentHashMap<>();
-  private final Map<Object, CompletableFuture<Boolean>> pendingDecisions =
-      new ConcurrentHashMap<>();
+  private final DecisionCalls decisionCalls;
 
   private record SourceName(String stream, String source) {}
 
@@ -285,6 +284,8 @@ public final class FreshpipeClient implements AutoCloseable {
     }
     core = driver.getCore();
     core.setBufferMonitor(liveBuffer::isHalfFull);
+    core.setBufferSpace(liveBuffer);
+    decisionCalls = new DecisionCalls(driver);
   }
 
   public static Builder builder() {
@@ -484,8 +485,7 @@ public final class FreshpipeClient implements AutoCloseable {
 
   /** Reads one decision's context, with results in the same order. */
   public CompletableFuture<DecisionContext> read(List<KeyRead> reads, ReadOptions options) {
-    List<KeyRead> copy = List.copyOf(reads);
-    return driver.submit(future -> core.read(copy, options, future::complete));
+    return decisionCalls.submitDecision(null, false, reads, options);
   }
 
   public CompletableFuture<DecisionContext> read(List<KeyRead> reads) {
@@ -507,7 +507,7 @@ public final class FreshpipeClient implements AutoCloseable {
    */
   public CompletableFuture<DecisionContext> decide(
       EncodedEvent event, List<KeyRead> reads, ReadOptions options) {
-    return submitDecision(event, false, reads, options);
+    return decisionCalls.submitDecision(Objects.requireNonNull(event), false, reads, options);
   }
 
   public CompletableFuture<DecisionContext> decide(EncodedEvent event, List<KeyRead> reads) {
@@ -522,33 +522,7 @@ public final class FreshpipeClient implements AutoCloseable {
   /** Like {@link #decide}, but a duplicate gets its first copy's context while that is fresh. */
   public CompletableFuture<DecisionContext> retryDecision(
       EncodedEvent event, List<KeyRead> reads, ReadOptions options) {
-    return submitDecision(event, true, reads, options);
-  }
-
-  private CompletableFuture<DecisionContext> submitDecision(
-      EncodedEvent event, boolean isRetry, List<KeyRead> reads, ReadOptions options) {
-    List<KeyRead> copy = List.copyOf(reads);
-    // The caller may cancel its own future while the event is still being sent.
-    CompletableFuture<Boolean> hasEnded = new CompletableFuture<>();
-    Object decisionId = new Object();
-    pendingDecisions.put(decisionId, hasEnded);
-    Runnable endDecision =
-        () -> {
-          pendingDecisions.remove(decisionId);
-          hasEnded.complete(true);
-        };
-    return driver.submit(
-        future ->
-            core.decide(
-                event,
-                isRetry,
-                copy,
-                options,
-                context -> {
-                  future.complete(context);
-                  endDecision.run();
-                }),
-        endDecision);
+    return decisionCalls.submitDecision(Objects.requireNonNull(event), true, reads, options);
   }
 
   /** Asks every replica of a partition for its status, and waits at most 500 ms. */
@@ -648,11 +622,10 @@ public final class FreshpipeClient implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // The termination future is awaited.
   public void close() {
     if (!driver.isOnEventLoop()) {
-      CompletableFuture<Void> decisions =
-          CompletableFuture.allOf(pendingDecisions.values().toArray(CompletableFuture<?>[]::new))
-              .completeOnTimeout(null, MAX_CLOSE_DELAY.toNanos(), TimeUnit.NANOSECONDS);
-      liveBuffer.awaitEmpty(MAX_CLOSE_DELAY.toNanos());
-      decisions.join();
+      long deadlineNanos = System.nanoTime() + MAX_CLOSE_DELAY.toNanos();
+      // A decision that is shed leaves its event in the buffer.
+      decisionCalls.awaitWrites(MAX_CLOSE_DELAY.toNanos());
+      liveBuffer.awaitEmpty(deadlineNanos - System.nanoTime());
     }
     driver.requestStop();
     if (ownedGroup != null) {

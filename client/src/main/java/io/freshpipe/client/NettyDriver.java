@@ -66,7 +66,7 @@ final class NettyDriver implements ClientTransport {
           new LinkedBlockingQueue<>(),
           new DefaultThreadFactory("freshpipe-tls", true));
 
-  private static final int MAX_SUBMISSIONS_PER_POLL = 1024;
+  private static final int MAX_SUBMISSIONS_PER_POLL = 128;
   private static final long TIMER_TOLERANCE_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
   private final EventLoop eventLoop;

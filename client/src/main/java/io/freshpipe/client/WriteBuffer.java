@@ -1,12 +1,13 @@
 package io.freshpipe.client;
 
+import io.freshpipe.client.routing.BufferSpace;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /** Bounds the memory of the events that have no result yet. Thread-safe. */
-final class WriteBuffer {
+final class WriteBuffer implements BufferSpace {
   private final int capacityBytes;
   // Fair, so that small writes do not starve a large one.
   private final Semaphore freeBytes;
@@ -53,6 +54,21 @@ final class WriteBuffer {
     if (wasInterrupted) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  @Override
+  public boolean tryReserve(EncodedEvent event) {
+    return reserveBytes(computeReservation(List.of(event)), 0);
+  }
+
+  @Override
+  public void release(EncodedEvent event) {
+    releaseBytes(computeReservation(List.of(event)));
+  }
+
+  @Override
+  public boolean needsSpace() {
+    return isClosing || isHalfFull();
   }
 
   int getUsedBytes() {

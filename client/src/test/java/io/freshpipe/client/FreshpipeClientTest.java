@@ -58,6 +58,39 @@ class FreshpipeClientTest {
   }
 
   @Test
+  void timeoutOfADecisionStartsAtTheCall() throws InterruptedException {
+    List<KeyRead> reads = List.of(KeyRead.ofEvent("cards"));
+    ReadOptions options = ReadOptions.DEFAULT.withTimeout(Duration.ofMillis(20));
+    Semaphore loopGate = new Semaphore(0);
+    List<CompletableFuture<DecisionContext>> queuedCalls;
+    try (FreshpipeClient client = createBuilder().connect()) {
+      client.getEventLoop().execute(loopGate::acquireUninterruptibly);
+      queuedCalls =
+          IntStream.range(0, 1024)
+              .mapToObj(
+                  i ->
+                      client.decide(
+                          client.encode("payments", createEvent("e" + i)), reads, options))
+              .toList();
+      Thread.sleep(40);
+      DecisionContext refusal =
+          client
+              .decide(client.encode("payments", createEvent("refused")), reads, options)
+              .getNow(null);
+      loopGate.release();
+
+      assertThat(refusal.write().error()).contains("not sent", "queue of calls");
+      assertThat(refusal.getStatus()).isEqualTo(ReadStatus.REFUSED);
+    }
+
+    for (CompletableFuture<DecisionContext> call : queuedCalls) {
+      assertThat(call.join().results().get(0).error()).contains("the client is overloaded");
+      assertThat(call.join().write().status()).isEqualTo(WriteStatus.UNKNOWN);
+    }
+    assertThat(node.recordCount).hasValue(1024);
+  }
+
+  @Test
   void writesThroughASmallBufferThenReadsAndBackfills() {
     try (FreshpipeClient client = createBuilder().maxBufferedBytes(64 << 10).connect()) {
       List<CompletableFuture<WriteResult>> futures =

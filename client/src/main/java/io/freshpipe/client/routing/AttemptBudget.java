@@ -35,7 +35,7 @@ final class AttemptBudget {
 
   private static final double CREDIT_PER_READ = 0.05;
   private static final double CREDIT_PER_SECOND = 5;
-  private static final double MIN_LIMIT = 256;
+  private static final double MIN_LIMIT = 96;
 
   /** A client that has started no read for this long adds little load, and recovers faster. */
   private static final long IDLE_NANOS = 100 * MILLISECOND;
@@ -46,7 +46,8 @@ final class AttemptBudget {
   private static final double LIMIT_PER_READ = 0.25;
 
   private double recentReadCount;
-  private double debtShare;
+  // A new client has credit, since it hedges too early until it knows the round trips.
+  private double debtShare = -0.5;
   private long updatedAt;
   private long lastReadAt;
 
@@ -92,7 +93,7 @@ final class AttemptBudget {
   }
 
   private void addCredit(double requestCount) {
-    debtShare = Math.max(0, debtShare - requestCount / getLimit());
+    debtShare = Math.max(Math.min(0, debtShare), debtShare - requestCount / getLimit());
   }
 
   private double getLimit() {

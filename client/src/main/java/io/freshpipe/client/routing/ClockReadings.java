@@ -300,7 +300,7 @@ final class ClockReadings {
   }
 
   private boolean isResponsive(int nodeId) {
-    return context.pool().getEndpoint(nodeId).assessPenalty(sentAt) == 0;
+    return context.pool().getEndpoint(nodeId).isResponsive(sentAt);
   }
 
   private Endpoint getEndpoint(RemoteClock clock) {

@@ -10,4 +10,5 @@ record CoreContext(
     DeliveryOrder deliveryOrder,
     RemoteClocks remoteClocks,
     AttemptBudget attemptBudget,
+    DecisionAdmission admission,
     OffsetChecker offsetChecker) {}

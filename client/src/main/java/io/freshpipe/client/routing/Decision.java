@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The reads of one decision. They are classified together, at the instant of delivery. */
 final class Decision {
-  private static final int UNKNOWN_PARTITION = -1;
+  static final int UNKNOWN_PARTITION = -1;
 
   private record EntityKey(int entityId, String key) {}
 
@@ -45,6 +45,8 @@ final class Decision {
   private final Session session;
   private Consumer<DecisionContext> callback;
   private final long startedAt;
+  // Whether the call has spent half of its timeout in the client's queue.
+  private final boolean isCallLate;
   private final int rank;
   private long deadline;
   private final Scheduler.Timer advanceTimer;
@@ -63,6 +65,8 @@ final class Decision {
   // The session's id when the decision began to wait for a table, and then that of its reads.
   private HistoryId historyId = HistoryId.INITIAL;
   private boolean isSessionReset;
+  // Why the decision sends no read.
+  private @Nullable String shedReason;
   private boolean isComplete;
 
   Decision(
@@ -73,6 +77,7 @@ final class Decision {
       List<KeyRead> reads,
       ReadOptions options,
       Session session,
+      long elapsedNanos,
       Consumer<DecisionContext> callback) {
     this.context = context;
     this.selector = selector;
@@ -83,7 +88,8 @@ final class Decision {
     this.session = session;
     this.callback = callback;
     rank = selector.drawDecisionRank();
-    startedAt = context.scheduler().getNow();
+    startedAt = context.scheduler().getNow() - elapsedNanos;
+    isCallLate = elapsedNanos > options.timeout().toNanos() / 2;
     deadline = startedAt + options.timeout().toNanos();
     advanceTimer = context.scheduler().createTimeout(this::deliverOrSendReads);
     orderedCall =
@@ -209,6 +215,7 @@ final class Decision {
       historyId = table.history().getCurrentId();
       isSessionReset = session.takeUnreportedReset();
     }
+    shedReason = write != null && write.isStarted() ? null : findShedReason();
     Map<EntityKey, PendingRead> lastReadByKey = new HashMap<>();
     for (int i = 0; i < reads.size() && !isSessionReset; i++) {
       ViewEntry view = findView(reads.get(i));
@@ -222,6 +229,23 @@ final class Decision {
     requestAdvance();
   }
 
+  private @Nullable String findShedReason() {
+    if (isCallLate) {
+      return "the client is overloaded, and the call waited for over half of its timeout of "
+          + options.timeout().toMillis()
+          + " ms";
+    }
+    int nodeId =
+        write == null
+            ? NodeAddress.NO_NODE
+            : write.findOverloadedLeader(rank, context.scheduler().getNow());
+    return nodeId == NodeAddress.NO_NODE ? null : "decisions exceed the capacity of node " + nodeId;
+  }
+
+  private boolean isShed(KeyRead read) {
+    return shedReason != null && !isSessionReset && findView(read) != null && !isInvalid(read);
+  }
+
   private boolean isInvalid(KeyRead read) {
     return !errorsByInvalidRead.isEmpty() && errorsByInvalidRead.containsKey(read);
   }
@@ -229,13 +253,21 @@ final class Decision {
   /** A decision that is refused at once writes nothing, so that its repetition is no duplicate. */
   private void startWrite(DecisionWrite event) {
     for (int i = 0; i < reads.size(); i++) {
-      String error = pendingReads.containsKey(i) ? null : refuseUnroutedRead(reads.get(i)).error();
+      String error =
+          pendingReads.containsKey(i) || isShed(reads.get(i))
+              ? null
+              : refuseUnroutedRead(reads.get(i)).error();
       if (error != null) {
         event.failUnsentEvent(isSessionReset ? WriteStatus.UNKNOWN : WriteStatus.REJECTED, error);
         return;
       }
     }
-    event.sendEvent(session, options.timeout(), this::findRemovedName, this::requestAdvance);
+    if (shedReason != null) {
+      event.shedEvent(shedReason, startedAt, this::findRemovedName);
+    } else {
+      event.sendEvent(
+          session, options.timeout(), startedAt, this::findRemovedName, this::requestAdvance);
+    }
   }
 
   /** Returns an error for a view or feature that the reads name and the catalog lacks, or null. */
@@ -274,6 +306,9 @@ final class Decision {
       }
     } catch (IllegalArgumentException e) {
       errorsByInvalidRead.put(read, "in a read of view '" + read.view() + "', " + e.getMessage());
+      return;
+    }
+    if (shedReason != null) {
       return;
     }
     EntityKey key = new EntityKey(view.entityId(), storedKey);
@@ -471,6 +506,10 @@ final class Decision {
               + context.scheduler().describeExpiry(options.timeout())
               + ": "
               + context.routing().getLastError());
+    }
+    if (isShed(read)) {
+      return createRefusal(
+          read, UNKNOWN_PARTITION, ReadCause.UNAVAILABLE, Objects.requireNonNull(shedReason));
     }
     String error = errorsByInvalidRead.get(read);
     if (error != null) {

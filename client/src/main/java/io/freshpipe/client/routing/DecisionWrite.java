@@ -13,6 +13,7 @@ import io.freshpipe.client.WriteStatus;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -42,6 +43,8 @@ final class DecisionWrite implements RecordListener {
   private final List<EventRecord> readRecords = new ArrayList<>();
   private final Scheduler.Timer overdueTimer;
   private EncodedEvent event;
+  // The leader of each record, while admission counts it as pending.
+  private int[] leaderIds = new int[0];
   private long sentAt;
   private long encodedVersion;
   private long recordsChangedAt = Scheduler.DISTANT_PAST;
@@ -249,10 +252,53 @@ final class DecisionWrite implements RecordListener {
     return operation != null || result != null;
   }
 
+  /** Returns a leader that has no capacity for the event, or {@link NodeAddress#NO_NODE}. */
+  int findOverloadedLeader(int rank, long now) {
+    return context.admission().findOverloadedNode(findLeaderIds(), rank, now);
+  }
+
+  private int[] findLeaderIds() {
+    List<KeyRecord> eventRecords = event.getRecords();
+    int[] ids = new int[eventRecords.size()];
+    for (int i = 0; i < ids.length; i++) {
+      ids[i] =
+          router.findLeaderId(
+              eventRecords.get(i).computePartition(context.routing().getPartitionCount()));
+    }
+    return ids;
+  }
+
+  /** Gives the caller its result now, and stores the event later. */
+  void shedEvent(String reason, long calledAt, Supplier<@Nullable String> newReadValidator) {
+    String error = event.getError();
+    RecordListener listener =
+        new RecordListener() {
+          @Override
+          public @Nullable String findCatalogError() {
+            return newReadValidator.get();
+          }
+
+          @Override
+          public boolean isShed() {
+            return true;
+          }
+        };
+    if (error != null) {
+      result = WriteResult.createFailure(WriteStatus.REJECTED, error);
+    } else if (router.tryWriteShedEvent(event, calledAt, listener)) {
+      result =
+          WriteResult.createFailure(
+              WriteStatus.UNKNOWN, "the event waits in the client's write buffer: " + reason);
+    } else {
+      failUnsentEvent(WriteStatus.UNKNOWN, reason + ", and the client's write buffer is full");
+    }
+  }
+
   /** {@code newReadValidator} returns why the current catalog cannot serve a read, or null. */
   void sendEvent(
       Session session,
       Duration timeout,
+      long calledAt,
       Supplier<@Nullable String> newReadValidator,
       Runnable newChangeListener) {
     readValidator = newReadValidator;
@@ -263,14 +309,20 @@ final class DecisionWrite implements RecordListener {
       return;
     }
     sentAt = context.scheduler().getNow();
+    leaderIds = findLeaderIds();
+    context.admission().addPendingRecords(leaderIds, 1);
     operation =
         router.write(
             List.of(event),
             WriteOptions.DEFAULT.withSession(session).withTimeout(timeout),
-            context.scheduler().getNow(),
+            calledAt,
             this,
             results -> {
               result = results.get(0);
+              context.admission().addPendingRecords(leaderIds, -1);
+              if (result.status() == WriteStatus.UNKNOWN) {
+                context.admission().recordTimeout(leaderIds);
+              }
               changeListener.run();
             });
   }

@@ -110,7 +110,15 @@ final class Endpoint {
 
   /** Returns the load in the node's last answer to a read, or 0 if that is old or has none. */
   int getLoadPercent(long now) {
-    return now < loadExpiresAt ? loadPercent : 0;
+    // An overloaded node's answers are late.
+    boolean isAwaited = !pendingRequests.isEmpty() && unansweredSince < loadExpiresAt;
+    return now < loadExpiresAt || isAwaited ? loadPercent : 0;
+  }
+
+  /** Returns whether an answer is expected. A saturated node may be silent for longer. */
+  boolean isResponsive(long now) {
+    long penalty = assessPenalty(now);
+    return penalty == 0 || (penalty < RESPONSE_TIMEOUT_NANOS && isSaturated(now));
   }
 
   boolean isIdle(long now) {
@@ -125,6 +133,13 @@ final class Endpoint {
   /** Returns how long requests have waited with no response, or 0 if none waits. */
   long getUnansweredNanos() {
     return pendingRequests.isEmpty() ? 0 : scheduler.getNow() - unansweredSince;
+  }
+
+  /** Returns the age of the oldest unanswered request, or 0. */
+  long getOldestRequestNanos(long now) {
+    return pendingRequests.isEmpty()
+        ? 0
+        : now - pendingRequests.values().iterator().next().sentAt();
   }
 
   /** Queues the request that {@code requestFactory} creates for a new id, until the next flush. */

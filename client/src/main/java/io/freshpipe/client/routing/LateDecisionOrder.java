@@ -1,8 +1,6 @@
 package io.freshpipe.client.routing;
 
 import io.freshpipe.client.routing.WriteOperation.PendingRecord;
-import io.freshpipe.protocol.record.RecordCursor;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -19,9 +17,7 @@ final class LateDecisionOrder {
   private final CoreContext context;
   private final Consumer<List<PendingRecord>> batchSink;
   private final Scheduler.Timer releaseTimer;
-  private final Map<EntityKey, KeyState> statesByKey = new LinkedHashMap<>();
-
-  private record EntityKey(int entityId, ByteBuffer bytes) {}
+  private final Map<RecordKey, KeyState> statesByKey = new LinkedHashMap<>();
 
   private static final class KeyState {
     // They include a late record.
@@ -50,7 +46,7 @@ final class LateDecisionOrder {
       return false;
     }
     long now = context.scheduler().getNow();
-    EntityKey key = readKey(record);
+    RecordKey key = RecordKey.readFrom(record.getBytes());
     KeyState state = statesByKey.get(key);
     if (state == null) {
       if (isLate) {
@@ -118,12 +114,5 @@ final class LateDecisionOrder {
 
   private long computeMinPunctualTime() {
     return context.routing().getClusterTimeMillis() - DeferredKeys.MIN_LATE_AGE_MILLIS;
-  }
-
-  private static EntityKey readKey(PendingRecord record) {
-    RecordCursor cursor = RecordCursor.openRecord(record.getBytes());
-    return new EntityKey(
-        cursor.getEntityId(),
-        ByteBuffer.wrap(cursor.getArray(), cursor.getKeyStart(), cursor.getKeyLength()));
   }
 }

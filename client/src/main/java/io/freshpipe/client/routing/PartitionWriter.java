@@ -109,6 +109,10 @@ final class PartitionWriter {
     Route(int leaderId) {
       this.leaderId = leaderId;
     }
+
+    int getLeaderId() {
+      return leaderId;
+    }
   }
 
   private static final class Batch {

@@ -183,6 +183,11 @@ final class PendingRead {
     }
   }
 
+  void recordNullGroup(Response.Failure failure) {
+    hasNullGroup = true;
+    groupError = hasGroupError(failure) ? failure.message() : null;
+  }
+
   int getPartition() {
     followSplit();
     return partition;
@@ -326,8 +331,11 @@ final class PendingRead {
       triedNodes.clear();
       backoff = Math.min(MAX_BACKOFF_NANOS, Math.max(MIN_BACKOFF_NANOS, backoff * 2));
       nextAttemptAt = now + backoff;
+    } else if (!isSent() && isBesidePosition() && !tryAcquireAttempt(candidates, now)) {
+      nextAttemptAt = now + MAX_BACKOFF_NANOS;
+      return List.of();
     } else if (isSent() && !tryAcquireAttempt(candidates, now)) {
-      context.counters().refusedHedgeCount.increment();
+
       nextAttemptAt = now < getOverdueAt() ? getOverdueAt() : now + recordOverdueAttempts(now);
       endRefusedRepeat(now);
       return List.of();
@@ -335,13 +343,29 @@ final class PendingRead {
     return candidates;
   }
 
+  /** Returns whether this read's own attempt would be a hedge of its position. */
+  private boolean isBesidePosition() {
+    return positionRead != null && !positionRead.hasEnded();
+  }
+
   private boolean tryAcquireAttempt(List<Integer> candidates, long now) {
-    return !candidates.isEmpty()
-        && context.attemptBudget().tryAcquire(computeShare(candidates, now), now);
+    if (candidates.isEmpty()) {
+      return false;
+    }
+    boolean isAcquired = context.attemptBudget().tryAcquire(computeShare(candidates, now), now);
+    if (!isAcquired) {
+      context.counters().refusedHedgeCount.increment();
+    }
+    return isAcquired;
   }
 
   /** Returns the share of the budget that an attempt on one of {@code candidates} may use. */
   private double computeShare(List<Integer> candidates, long now) {
+    if (!isSent()) {
+      return selector.areAllSaturated(candidates, now)
+          ? AttemptBudget.RETRY_SHARE
+          : AttemptBudget.UNLIMITED_SHARE;
+    }
     boolean isHedge = expectsResponse(now);
     if (!isHedge
         && !wasShed
@@ -412,7 +436,7 @@ final class PendingRead {
   }
 
   private boolean isResponsive(int nodeId, long now) {
-    return context.pool().getEndpoint(nodeId).assessPenalty(now) == 0;
+    return context.pool().getEndpoint(nodeId).isResponsive(now);
   }
 
   /** Records that an attempt has a response, which may still need clock readings. */
@@ -688,8 +712,8 @@ final class PendingRead {
         boolean isOutdated =
             failure.code() == ErrorCode.UNKNOWN_VIEW
                 && failure.metadataVersion() < context.routing().getTable().metadataVersion();
-        if (hasGroupError(failure)) {
-          groupError = failure.message();
+        if (failure.code() == ErrorCode.NULL_GROUP) {
+          recordNullGroup(failure);
         }
         onFailure(nodeId, isOutdated ? ErrorCode.UNAVAILABLE : failure.code(), now);
       }
@@ -835,7 +859,9 @@ final class PendingRead {
       case THROTTLED -> {
         // No penalty: the node answers the reads of lower ranks, and their delay shows its load.
       }
-      case NULL_GROUP -> hasNullGroup = true;
+      case NULL_GROUP -> {
+        // The replica is healthy.
+      }
       case ROW_TOO_LARGE -> isRowTooLarge = true;
       case BEHIND -> {
         // No penalty: the offset may come from a forged token, and other sessions share the
@@ -958,6 +984,10 @@ final class PendingRead {
   }
 
   private ReadResult createRefusal() {
+    String shedError = positionRead == null ? null : positionRead.findShedError();
+    if (shedError != null) {
+      return Decision.createRefusal(read, partition, ReadCause.UNAVAILABLE, shedError);
+    }
     StringBuilder error =
         new StringBuilder(
             "no replica of partition " + partition + " served view '" + read.view() + "'");

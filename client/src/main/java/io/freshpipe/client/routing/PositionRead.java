@@ -37,6 +37,7 @@ final class PositionRead {
   private long acknowledgedOffset = NO_OFFSET;
   private long acknowledgedAt;
   private long endsAt = Long.MAX_VALUE;
+  private @Nullable String shedError;
   private int hedgeCount;
   private boolean hasEnded;
   private boolean isOverdue;
@@ -74,8 +75,14 @@ final class PositionRead {
     return hasEnded;
   }
 
+  /** A {@code latest} read costs more than the position that a node has shed. */
   boolean needsLatestRead(long now) {
-    return (hasEnded || isOverdue) && !hasFreshAnswer(now);
+    return (hasEnded || isOverdue) && !hasFreshAnswer(now) && shedError == null;
+  }
+
+  /** Returns why an overloaded node did not serve the position, or null. */
+  @Nullable String findShedError() {
+    return shedError;
   }
 
   /** Starts the {@code latest} read beside the attempts, so that it can end before the deadline. */
@@ -125,6 +132,9 @@ final class PositionRead {
     long now = context.scheduler().getNow();
     List<Integer> candidates = new ArrayList<>(context.routing().getReplicas(read.getPartition()));
     candidates.removeAll(excludedNodes);
+    if (shedError != null) {
+      candidates.removeIf(nodeId -> context.pool().getEndpoint(nodeId).isSaturated(now));
+    }
     if (candidates.isEmpty() || now >= endsAt) {
       endAttempts();
       return;
@@ -147,8 +157,11 @@ final class PositionRead {
       context.counters().hedgedReadCount.increment();
       hedgeCount++;
       sendAttempt(selector.selectLeastLoaded(candidates, now), Position.BEFORE_STORED_COPY);
+    } else if (shedError != null && pendingAttempts.isEmpty()) {
+      endAttempts();
+      return;
     } else {
-      context.counters().refusedHedgeCount.increment();
+      context.counters().refusedHedgeCount.add(candidates.isEmpty() ? 0 : 1);
       delayNanos = Math.max(delayNanos, (now - acknowledgedAt) / 2);
     }
     timer.scheduleAfter(delayNanos);
@@ -157,7 +170,8 @@ final class PositionRead {
   /** Returns the share of the budget that an attempt on one of {@code candidates} may use. */
   private double computeShare(List<Integer> candidates, long now) {
     long overdueNanos = now - acknowledgedAt - PendingRead.OVERDUE_DELAY_NANOS;
-    if (hedgeCount >= context.routing().getReplicas(read.getPartition()).size()) {
+    if (shedError != null
+        || hedgeCount >= context.routing().getReplicas(read.getPartition()).size()) {
       return AttemptBudget.RETRY_SHARE;
     } else if (overdueNanos < 0 && expectsAnswer(now)) {
       return selector.areAllSaturated(candidates, now) ? 0 : AttemptBudget.EARLY_SHARE;
@@ -198,11 +212,27 @@ final class PositionRead {
       context.routing().observeVersion(nodeId, failure.metadataVersion());
     }
     ErrorCode error = response instanceof Response.Failure failure ? failure.code() : null;
+    if (position == Position.BEFORE_NEXT_WRITE && error == ErrorCode.THROTTLED) {
+      context.admission().recordShedPosition(nodeId, attempt.getSentAt(), now);
+    } else if (position == Position.BEFORE_NEXT_WRITE && response instanceof Response.Context) {
+      context
+          .admission()
+          .recordServedPosition(nodeId, context.pool().getEndpoint(nodeId).isSaturated(now), now);
+    }
     if (error == ErrorCode.BEHIND) {
       selector.recordFailure(nodeId, read.getPartition(), now);
     }
     if (hasEnded) {
       return;
+    }
+    if (response instanceof Response.Failure failure && error == ErrorCode.THROTTLED) {
+      shedError = "node " + nodeId + ": " + failure.message();
+      excludedNodes.add(nodeId);
+    } else if (response instanceof Response.Failure failure
+        && error == ErrorCode.NULL_GROUP
+        && position == Position.BEFORE_STORED_COPY) {
+      // The retry's own fields may have a group.
+      read.recordNullGroup(failure);
     }
     if (newAnswer != null && answer == null && acknowledgedOffset != NO_OFFSET) {
       selector

@@ -155,6 +155,8 @@ final class ReadAttempt {
     roundTripNanos = now - sentAt;
     if (response instanceof Response.Context answer && answer.clockBaselines().hasReading()) {
       clocks.recordAnswer(node, answer.clockBaselines(), sentInstant, now);
+    } else {
+      node.recordFailure(sentInstant);
     }
     read.onArrival();
     if (isAbandoned || !(response instanceof Response.Context answer)) {

@@ -13,6 +13,11 @@ interface RecordListener {
     return null;
   }
 
+  /** Returns whether the caller already has a result, so that the records may wait. */
+  default boolean isShed() {
+    return false;
+  }
+
   /** Runs before each attempt at a leader, so a request that it sends precedes the write. */
   default void onSend(String entity, int nodeId) {}
 

@@ -15,6 +15,7 @@ final class RemoteClock {
   private long machineId = UNKNOWN_MACHINE;
   private long incarnation;
   private long requestedAt;
+  private long failedAt;
   private long unansweredSince;
   private long roundTripNanos;
   private long proofAgeNanos;
@@ -71,11 +72,20 @@ final class RemoteClock {
 
   /** Returns the last round trip, or the wait for the next response if that is longer. */
   long estimateRoundTripNanos(long now) {
-    return Math.max(roundTripNanos, hasReadingSince(requestedAt) ? 0 : now - unansweredSince);
+    return Math.max(roundTripNanos, isAwaited() ? now - unansweredSince : 0);
+  }
+
+  private boolean isAwaited() {
+    return !hasReadingSince(requestedAt) && failedAt < requestedAt;
+  }
+
+  /** Records that a request from after {@code sentAt} has ended with no reading. */
+  void recordFailure(long sentAt) {
+    failedAt = Math.max(failedAt, sentAt);
   }
 
   void recordRequest(long sentAt) {
-    if (hasReadingSince(requestedAt)) {
+    if (!isAwaited()) {
       unansweredSince = sentAt;
     }
     requestedAt = Math.max(requestedAt, sentAt);

@@ -143,6 +143,7 @@ final class RemoteClocks {
               if (response instanceof Response.Clock answer) {
                 addReading(clock, answer.reading(), sentAt, scheduler.getNow());
               } else {
+                clock.recordFailure(sentAt);
                 wakeWaitingAttempts();
               }
             });

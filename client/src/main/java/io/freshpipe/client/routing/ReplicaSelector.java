@@ -167,9 +167,13 @@ final class ReplicaSelector {
    * budget for all nodes would otherwise let the hedges of a busy key keep its nodes overloaded.
    */
   private boolean isBacklogged(int nodeId, long waitedNanos, long now) {
-    return context.pool().getEndpoint(nodeId).isSaturated(now)
-        && context.remoteClocks().getClock(nodeId).estimateRoundTripNanos(now)
-            > Math.min(sessionRoundTrips.getOverdueDelay(), waitedNanos / 4);
+    Endpoint endpoint = context.pool().getEndpoint(nodeId);
+    long roundTripNanos = context.remoteClocks().getClock(nodeId).estimateRoundTripNanos(now);
+    long overdueNanos = sessionRoundTrips.getOverdueDelay();
+    // A node's load takes half a second to show an overload.
+    return endpoint.isSaturated(now)
+        ? roundTripNanos > Math.min(overdueNanos, waitedNanos / 4)
+        : Math.min(roundTripNanos, endpoint.getOldestRequestNanos(now)) > 3 * overdueNanos;
   }
 
   /** Returns the best of {@code candidates} for a hedge, which may be none. */

@@ -7,11 +7,13 @@ import io.freshpipe.client.EventEncoder;
 import io.freshpipe.client.FreshpipeException;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.Limits;
+import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReplicaInspection;
 import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.NodeAddress;
@@ -120,6 +122,7 @@ public final class RoutingCore {
             new DeliveryOrder(),
             new RemoteClocks(scheduler, pool),
             new AttemptBudget(),
+            new DecisionAdmission(),
             new OffsetChecker(scheduler, pool, routing));
     encoder = new EventEncoder(routing::findTable, routing::getClusterTimeMillis);
     liveWrites = new WriteRouter(context, WriteRouter.LIVE, encoder, config.maxLinger());
@@ -184,6 +187,11 @@ public final class RoutingCore {
     liveWrites.setBufferMonitor(isBufferHalfFull);
   }
 
+  /** Sets the buffer for the events of shed decisions. The default has no limit. */
+  public void setBufferSpace(BufferSpace space) {
+    decisionWrites.setBufferSpace(space);
+  }
+
   /**
    * Frees the owner's full buffer for a live write to {@code partitions}, if one has no backlog.
    */
@@ -240,13 +248,7 @@ public final class RoutingCore {
 
   /** Reads one decision. Throws {@link IllegalArgumentException} for too many reads. */
   public void read(List<KeyRead> reads, ReadOptions options, Consumer<DecisionContext> callback) {
-    for (KeyRead read : reads) {
-      if (read.usesEventKey()) {
-        throw new IllegalArgumentException(
-            "a read of view '" + read.view() + "' needs a key, since the call has no event");
-      }
-    }
-    startDecision(null, reads, options, callback);
+    decide(null, false, reads, options, 0, callback);
   }
 
   /** Like {@link #read}, but writes {@code event} too, and reads its keys just before it. */
@@ -256,18 +258,26 @@ public final class RoutingCore {
       List<KeyRead> reads,
       ReadOptions options,
       Consumer<DecisionContext> callback) {
-    startDecision(
-        new DecisionWrite(context, decisionWrites, encoder, event, isRetry, reads.size()),
-        reads,
-        options,
-        callback);
+    decide(event, isRetry, reads, options, 0, callback);
   }
 
-  private void startDecision(
-      @Nullable DecisionWrite write,
+  /**
+   * Starts a decision, of whose timeout {@code elapsedNanos} have passed. It only reads if {@code
+   * event} is null.
+   */
+  public void decide(
+      @Nullable EncodedEvent event,
+      boolean isRetry,
       List<KeyRead> reads,
       ReadOptions options,
+      long elapsedNanos,
       Consumer<DecisionContext> callback) {
+    for (KeyRead read : reads) {
+      if (event == null && read.usesEventKey()) {
+        throw new IllegalArgumentException(
+            "a read of view '" + read.view() + "' needs a key, since the call has no event");
+      }
+    }
     checkOpen();
     if (reads.size() > Limits.MAX_READS_PER_DECISION) {
       throw new IllegalArgumentException(
@@ -281,12 +291,30 @@ public final class RoutingCore {
             context,
             selector,
             new AnswerBudget(answerBytes),
-            write,
+            event == null
+                ? null
+                : new DecisionWrite(context, decisionWrites, encoder, event, isRetry, reads.size()),
             reads,
             options,
             session == null ? defaultSession : session,
+            elapsedNanos,
             callback)
         .start();
+  }
+
+  /** Returns the result of a call that the owner does not pass to the core. */
+  public static DecisionContext createRefusal(boolean hasEvent, List<KeyRead> reads, String error) {
+    return new DecisionContext(
+        reads.stream()
+            .map(
+                read ->
+                    Decision.createRefusal(
+                        read, Decision.UNKNOWN_PARTITION, ReadCause.UNAVAILABLE, error))
+            .toList(),
+        0,
+        hasEvent
+            ? WriteResult.createFailure(WriteStatus.UNKNOWN, "the event was not sent: " + error)
+            : null);
   }
 
   /**

@@ -252,6 +252,10 @@ final class WriteOperation {
       return isComplete;
     }
 
+    boolean isShed() {
+      return recordListener.isShed();
+    }
+
     void prepareSend(int nodeId) {
       recordListener.onSend(record.entity(), nodeId);
     }

@@ -33,6 +33,9 @@ final class WriteRouter {
   static final Profile BACKFILL =
       new Profile(true, false, 32 << 10, 512 << 10, 1 << 20, 250 * MILLISECOND);
 
+  private static final WriteOptions SHED_OPTIONS =
+      WriteOptions.DEFAULT.withTimeout(Duration.ofNanos(3 * ShedRecords.MAX_HOLD_NANOS));
+
   // Up to this many decisions wait for no other's batch, except in a LateDecisionOrder.
   private static final int MAX_DECISION_WRITERS_PER_PARTITION = 32;
 
@@ -43,6 +46,8 @@ final class WriteRouter {
   private final Map<Integer, List<PartitionWriter>> writersByPartition = new HashMap<>();
   private final NodeQueues nodeQueues;
   private final LateDecisionOrder lateDecisionOrder;
+  private final ShedRecords shedRecords;
+  private BufferSpace bufferSpace = BufferSpace.UNLIMITED;
   private final BacklogDetector backlogDetector = new BacklogDetector();
   private @Nullable RelayGroups relayGroups;
   private BooleanSupplier isBufferHalfFull = () -> false;
@@ -110,6 +115,7 @@ final class WriteRouter {
     this.encoder = encoder;
     nodeQueues = new NodeQueues(context, profile.targetNodeBytes(), maxLinger);
     lateDecisionOrder = new LateDecisionOrder(context, this::routeBatch);
+    shedRecords = new ShedRecords(context, this::findLeaderId, this::routeBatch);
     evictionTimer = context.scheduler().createTimer(this::runEviction);
     context.routing().addPartitionCountListener(this::rerouteRecords);
     context.routing().addWrittenKeyListener(this::addNewKeys);
@@ -143,10 +149,11 @@ final class WriteRouter {
         .values()
         .forEach(writers -> writers.forEach(writer -> writer.drainRecords(records)));
     lateDecisionOrder.drainRecords(records);
+    shedRecords.drainRecords(records);
     return records;
   }
 
-  /** Gives {@code records} of one key to one writer. */
+  /** Gives {@code records} of one partition to one writer. */
   private void routeBatch(List<PendingRecord> records) {
     PartitionWriter writer = null;
     for (PendingRecord record : records) {
@@ -199,6 +206,32 @@ final class WriteRouter {
     }
     dispatchQueuedOperations();
     return operation;
+  }
+
+  /**
+   * Writes the event of a shed decision once its leaders have time. Returns false if the buffer has
+   * no space for it.
+   */
+  boolean tryWriteShedEvent(EncodedEvent event, long submittedAt, RecordListener listener) {
+    BufferSpace space = bufferSpace;
+    if (!space.tryReserve(event)) {
+      return false;
+    }
+    write(List.of(event), SHED_OPTIONS, submittedAt, listener, results -> space.release(event));
+    return true;
+  }
+
+  void setBufferSpace(BufferSpace space) {
+    bufferSpace = space;
+    shedRecords.setBufferMonitor(space::needsSpace);
+  }
+
+  /** Returns the node that last led {@code partition}, or else its preferred leader. */
+  int findLeaderId(int partition) {
+    List<PartitionWriter> writers = writersByPartition.get(partition);
+    return writers == null
+        ? context.routing().getReplicas(partition).get(0)
+        : writers.get(0).getRoute().getLeaderId();
   }
 
   private static int countRecords(List<EncodedEvent> events) {
@@ -314,6 +347,10 @@ final class WriteRouter {
             && !records.isEmpty()
             && backlogDetector.classifyEvent(
                 records.get(0).getEvent().getEventTime(), context.routing().getClusterTimeMillis());
+    if (!records.isEmpty() && records.get(0).isShed()) {
+      records.forEach(shedRecords::holdRecord);
+      return;
+    }
     for (PendingRecord record : records) {
       record.isBacklog = isBacklog;
       String error = findRefusal(record, maxDelayNanos, stallStart);
@@ -327,10 +364,21 @@ final class WriteRouter {
       PartitionWriter sender = writer.selectSender(record);
       if (sender.isStalledSince(stallStart)) {
         sender.failStalledRecord(record);
-      } else if (!profile.isDecision()
-          || !lateDecisionOrder.tryHoldRecord(record, maxDelayNanos / 2)) {
+      } else if (profile.isDecision()) {
+        for (PendingRecord earlier : shedRecords.takeEarlierRecords(record)) {
+          addDecisionRecord(earlier, writer, maxDelayNanos / 2);
+        }
+        addDecisionRecord(record, writer, maxDelayNanos / 2);
+      } else {
         writer.addRecord(record);
       }
+    }
+  }
+
+  private void addDecisionRecord(PendingRecord record, PartitionWriter writer, long maxHoldNanos) {
+    record.writer = writer;
+    if (!record.isSettled() && !lateDecisionOrder.tryHoldRecord(record, maxHoldNanos)) {
+      writer.addRecord(record);
     }
   }
 

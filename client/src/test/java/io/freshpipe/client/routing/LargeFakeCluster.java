@@ -42,6 +42,10 @@ final class LargeFakeCluster {
   IntToLongFunction proofAgeNanos = nodeId -> 10 * MILLISECOND;
   // The time that a node needs for each frame. Frames queue for it, and answers report its load.
   long frameCostNanos;
+  // The same for each write request. A position that waits for over 10 to 30 ms is shed, by rank.
+  long writeCostNanos;
+  // The records that leaders have appended.
+  final List<byte[]> writtenBatches = new ArrayList<>();
   int silentNodeId = NodeAddress.NO_NODE;
   // Whether the first node that relays a write reaches no leader.
   boolean cutsOffFirstRelay;
@@ -111,8 +115,9 @@ final class LargeFakeCluster {
       Connection connection = connections.get(connectionId);
       if (connection.nodeId != silentNodeId) {
         Loop loop = loops[connection.nodeId];
+        long queuedNanos = loop.addWork(frameCostNanos + computeWriteCostNanos(payload));
         scheduleTask(
-            TRANSIT_NANOS + loop.addWork(frameCostNanos), () -> connection.serveFrame(payload));
+            TRANSIT_NANOS + queuedNanos, () -> connection.serveFrame(payload, queuedNanos));
       }
     }
 
@@ -135,13 +140,15 @@ final class LargeFakeCluster {
       this.nodeId = nodeId;
     }
 
-    void serveFrame(byte[] payload) {
+    void serveFrame(byte[] payload, long queuedNanos) {
       boolean hasWrite = false;
       for (ByteReader reader = new ByteReader(payload); reader.hasRemaining(); ) {
         Request request = WireCodec.readRequest(reader);
         if (request instanceof Request.Write write) {
           hasWrite = true;
           serveWrite(write);
+        } else if (request instanceof Request.Read read && read.isBeforeEvent()) {
+          addResponse(servePosition(nodeId, read, queuedNanos));
         } else {
           addResponse(createResponse(nodeId, request));
         }
@@ -160,9 +167,12 @@ final class LargeFakeCluster {
         Client forwarder = forwardersByNode.get(nodeId);
         forwarder.schedule(0, () -> forwarder.core.forwardWrite(write, this::addResponse));
       } else if (leaderId == nodeId) {
+        writtenBatches.add(write.records());
+        long offset = now;
         scheduleTask(
             COMMIT_NANOS,
-            () -> addResponse(new Response.Written(id, now, Fixtures.CLUSTER_TIME, new BitSet())));
+            () ->
+                addResponse(new Response.Written(id, offset, Fixtures.CLUSTER_TIME, new BitSet())));
       } else {
         addResponse(new Response.Failure(id, ErrorCode.REDIRECTED, leaderId, 1, ""));
       }
@@ -236,6 +246,28 @@ final class LargeFakeCluster {
     tasks.computeIfAbsent(now + delayNanos, key -> new ArrayList<>()).add(task);
   }
 
+  private long computeWriteCostNanos(byte[] payload) {
+    long costNanos = 0;
+    for (ByteReader reader = new ByteReader(payload);
+        writeCostNanos > 0 && reader.hasRemaining(); ) {
+      costNanos += WireCodec.readRequest(reader) instanceof Request.Write ? writeCostNanos : 0;
+    }
+    return costNanos;
+  }
+
+  private Response servePosition(int nodeId, Request.Read read, long queuedNanos) {
+    long id = read.requestId();
+    if (queuedNanos > (30 - 20L * read.rank() / Request.Read.RANK_COUNT) * MILLISECOND) {
+      return new Response.Failure(
+          id, ErrorCode.THROTTLED, nodeId, 1, "shed", getLoadPercent(nodeId));
+    }
+    return createAnswer(nodeId, id, now, 0, ClockBaselines.NONE);
+  }
+
+  private int getLoadPercent(int nodeId) {
+    return (int) Math.min(100, 100 * loops[nodeId].load);
+  }
+
   private Response createResponse(int nodeId, Request request) {
     ClockReading reading = new ClockReading(nodeId, nodeId, now);
     long id = request.requestId();
@@ -258,20 +290,26 @@ final class LargeFakeCluster {
             .filter(peerId -> peerId != nodeId)
             .map(peerId -> new ClockBaselines.Peer(peerId, peerId, proofNanos))
             .toList();
+    return createAnswer(
+        nodeId, id, 1, proofAgeNanos, new ClockBaselines(reading, proofNanos, peers));
+  }
+
+  private Response createAnswer(
+      int nodeId, long id, long offset, long boundNanos, ClockBaselines baselines) {
     return new Response.Context(
         id,
         1,
         1,
-        1,
+        offset,
         Fixtures.CLUSTER_TIME,
-        proofAgeNanos,
+        boundNanos,
         Stage.INDEX,
         null,
         new byte[] {ValueTag.LONG, 6},
         ViewFingerprint.NONE,
-        new ClockBaselines(reading, proofNanos, peers),
+        baselines,
         HistoryId.INITIAL,
         List.of(),
-        (int) Math.min(100, 100 * loops[nodeId].load));
+        getLoadPercent(nodeId));
   }
 }

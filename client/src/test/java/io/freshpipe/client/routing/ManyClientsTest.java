@@ -24,4 +24,15 @@ class ManyClientsTest {
     assertThat(outcome.frameCount()).isLessThan(3);
     assertThat(outcome.p999AgeMillis()).isLessThan(500);
   }
+
+  @Test
+  void overloadEndsWithinTwoSecondsOfItsCause() {
+    model.cluster.frameCostNanos = 700_000;
+    model.runLoad(1500);
+    model.cluster.frameCostNanos = 250_000;
+    model.stallShare = 0;
+    model.runLoad(2000);
+
+    assertThat(model.runLoad(1000).lateShare()).isZero();
+  }
 }

@@ -1,0 +1,178 @@
+package io.freshpipe.client.routing;
+
+import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
+import static io.freshpipe.client.routing.Scheduler.SECOND;
+
+import io.freshpipe.client.routing.WriteOperation.PendingRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the records of shed decisions while their leader is overloaded, and then sends them in one
+ * batch at a time for each leader. A later decision takes the held records of its keys along, so a
+ * key's events keep their order. See journal/client-overload.md.
+ */
+final class ShedRecords {
+  /** After this time, a record is sent although that takes capacity from decisions. */
+  static final long MAX_HOLD_NANOS = 10 * SECOND;
+
+  private static final long ROUND_INTERVAL_NANOS = 5 * MILLISECOND;
+  private static final int BATCH_RECORD_COUNT = 64;
+  private static final int URGENT_BATCH_RECORD_COUNT = 1024;
+
+  /** A batched record costs a node about half as much as a decision's. */
+  private static final int CREDIT_PER_DECISION_RECORD = 2;
+
+  /** A batch that takes longer no longer holds back its leader's other partitions. */
+  private static final long MAX_BATCH_NANOS = 100 * MILLISECOND;
+
+  /** A retry follows its first attempt at once, so it is among the last records of its key. */
+  private static final int RETRY_SEARCH_COUNT = 16;
+
+  private final CoreContext context;
+  private final IntUnaryOperator leaderFinder;
+  private final Consumer<List<PendingRecord>> batchSink;
+  private final Scheduler.Timer roundTimer;
+  // Partitions are in the order of their last batches, and keys in that of their first records.
+  private final Map<Integer, Map<RecordKey, KeyRecords>> keysByPartition = new LinkedHashMap<>();
+  private final Map<Integer, Leader> leadersById = new HashMap<>();
+  private BooleanSupplier needsSpace = () -> false;
+
+  private record KeyRecords(long heldAt, List<PendingRecord> records) {}
+
+  private static final class Leader {
+    // The records that may be sent while the node is neither idle nor overloaded.
+    int credit;
+    long sentAt;
+    @Nullable PendingRecord lastSentRecord;
+
+    boolean awaitsBatch(long now) {
+      return lastSentRecord != null
+          && !lastSentRecord.isSettled()
+          && now - sentAt < MAX_BATCH_NANOS;
+    }
+  }
+
+  /** {@code batchSink} sends records of one partition through one writer, in their order. */
+  ShedRecords(
+      CoreContext context, IntUnaryOperator leaderFinder, Consumer<List<PendingRecord>> batchSink) {
+    this.context = context;
+    this.leaderFinder = leaderFinder;
+    this.batchSink = batchSink;
+    roundTimer = context.scheduler().createTimer(this::sendBatches);
+  }
+
+  void setBufferMonitor(BooleanSupplier newNeedsSpace) {
+    needsSpace = newNeedsSpace;
+  }
+
+  void holdRecord(PendingRecord record) {
+    long now = context.scheduler().getNow();
+    List<PendingRecord> records =
+        keysByPartition
+            .computeIfAbsent(record.getPartition(), partition -> new LinkedHashMap<>())
+            .computeIfAbsent(
+                RecordKey.readFrom(record.getBytes()),
+                key -> new KeyRecords(now, new ArrayList<>(1)))
+            .records();
+    if (hasCopy(records, record)) {
+      record.fail("an earlier attempt's record waits to be sent", true);
+    } else {
+      records.add(record);
+    }
+    roundTimer.scheduleNoLaterThan(now + ROUND_INTERVAL_NANOS);
+  }
+
+  /** Removes and returns the held records that must precede {@code record}. */
+  List<PendingRecord> takeEarlierRecords(PendingRecord record) {
+    if (keysByPartition.isEmpty()) {
+      return List.of();
+    }
+    Leader leader = getLeader(leaderFinder.applyAsInt(record.getPartition()));
+    leader.credit = Math.min(BATCH_RECORD_COUNT, leader.credit + CREDIT_PER_DECISION_RECORD);
+    Map<RecordKey, KeyRecords> keys = keysByPartition.get(record.getPartition());
+    KeyRecords held = keys == null ? null : keys.remove(RecordKey.readFrom(record.getBytes()));
+    return held == null ? List.of() : held.records();
+  }
+
+  /** Moves the held records to {@code records}, in each key's order. */
+  void drainRecords(List<PendingRecord> records) {
+    for (Map<RecordKey, KeyRecords> keys : keysByPartition.values()) {
+      keys.values().forEach(held -> records.addAll(held.records()));
+    }
+    keysByPartition.clear();
+  }
+
+  private static boolean hasCopy(List<PendingRecord> records, PendingRecord record) {
+    for (int i = Math.max(0, records.size() - RETRY_SEARCH_COUNT); i < records.size(); i++) {
+      if (!records.get(i).isSettled()
+          && Arrays.equals(records.get(i).getBytes(), record.getBytes())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void sendBatches() {
+    long now = context.scheduler().getNow();
+    boolean isBufferShort = needsSpace.getAsBoolean();
+    keysByPartition.values().removeIf(Map::isEmpty);
+    for (int partition : List.copyOf(keysByPartition.keySet())) {
+      Map<RecordKey, KeyRecords> keys = keysByPartition.get(partition);
+      if (keys == null || keys.isEmpty()) {
+        continue;
+      }
+      int leaderId = leaderFinder.applyAsInt(partition);
+      Leader leader = getLeader(leaderId);
+      long heldNanos = now - keys.values().iterator().next().heldAt();
+      boolean isUrgent = isBufferShort || heldNanos >= MAX_HOLD_NANOS * 3 / 2;
+      if (!leader.awaitsBatch(now)
+          && (isUrgent || heldNanos >= MAX_HOLD_NANOS || hasSpareCapacity(leaderId, now))) {
+        List<PendingRecord> batch =
+            takeBatch(keys, isUrgent ? URGENT_BATCH_RECORD_COUNT : BATCH_RECORD_COUNT);
+        keysByPartition.put(partition, keysByPartition.remove(partition));
+        leader.credit = Math.max(0, leader.credit - Math.max(BATCH_RECORD_COUNT / 4, batch.size()));
+        leader.sentAt = now;
+        leader.lastSentRecord = batch.get(batch.size() - 1);
+        batchSink.accept(batch);
+      }
+    }
+    if (keysByPartition.isEmpty()) {
+      leadersById.clear();
+    } else {
+      roundTimer.scheduleNoLaterThan(now + ROUND_INTERVAL_NANOS);
+    }
+  }
+
+  /** A client's share of a busy node follows its decisions, however many clients there are. */
+  private boolean hasSpareCapacity(int leaderId, long now) {
+    Endpoint endpoint = context.pool().getEndpoint(leaderId);
+    return !context.admission().isLimited(leaderId, now)
+        && (endpoint.isIdle(now)
+            || (!endpoint.isSaturated(now) && getLeader(leaderId).credit == BATCH_RECORD_COUNT));
+  }
+
+  private Leader getLeader(int nodeId) {
+    return leadersById.computeIfAbsent(nodeId, id -> new Leader());
+  }
+
+  /** Takes whole keys, until the batch has {@code recordCount} records. */
+  private static List<PendingRecord> takeBatch(Map<RecordKey, KeyRecords> keys, int recordCount) {
+    List<PendingRecord> batch = new ArrayList<>();
+    for (Iterator<KeyRecords> next = keys.values().iterator();
+        next.hasNext() && batch.size() < recordCount; ) {
+      batch.addAll(next.next().records());
+      next.remove();
+    }
+    return batch;
+  }
+}

@@ -1,0 +1,127 @@
+package io.freshpipe.client.routing;
+
+import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
+import static io.freshpipe.client.routing.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.Fixtures;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadOptions;
+import io.freshpipe.client.ReadStatus;
+import io.freshpipe.protocol.record.RecordCursor;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Decisions with {@code write} beyond the capacity of three fake nodes, in virtual time. */
+class DecisionAdmissionTest {
+  private static final int CAPACITY = 3000;
+  private static final ReadOptions OPTIONS =
+      ReadOptions.DEFAULT.withTimeout(Duration.ofMillis(100));
+  private static final List<KeyRead> READS = List.of(KeyRead.ofEvent("cards"));
+
+  private final LargeFakeCluster cluster = new LargeFakeCluster(3);
+  private final SplittableRandom random = new SplittableRandom(1);
+  private List<LargeFakeCluster.Client> clients;
+  private int maxRetryCount;
+  private int eventCount;
+  private int timelyCount;
+
+  @ParameterizedTest
+  @CsvSource({"4, 2, 0", "4, 4, 0", "80, 2, 0", "4, 2, 2"})
+  void onlyTheExcessFailsAndEveryEventIsStored(int clientCount, int factor, int retryCount) {
+    maxRetryCount = retryCount;
+    startClients(clientCount);
+    runLoad(factor * CAPACITY, 1);
+
+    assertThat(runLoad(factor * CAPACITY, 2)).isGreaterThan(0.75 * CAPACITY);
+
+    runLoad(CAPACITY / 2, 1);
+    assertThat(runLoad(CAPACITY / 2, 2)).isGreaterThan(0.95 * CAPACITY / 2);
+    cluster.runFor(20_000);
+    assertThat(countStoredEvents()).isEqualTo(eventCount);
+  }
+
+  @Test
+  void retriesDoNotOutlastAPause() {
+    maxRetryCount = 2;
+    startClients(4);
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      cluster.occupyNode(nodeId, SECOND);
+    }
+    // The nodes must first append three copies of each event of the pause.
+    runLoad(CAPACITY * 7 / 10, 5);
+
+    assertThat(runLoad(CAPACITY * 7 / 10, 1)).isGreaterThan(0.95 * CAPACITY * 7 / 10);
+  }
+
+  private void startClients(int clientCount) {
+    cluster.writeCostNanos = 3 * SECOND / CAPACITY;
+    clients = Stream.generate(cluster::addClient).limit(clientCount).toList();
+    cluster.runFor(200);
+    assertThat(runLoad(CAPACITY / 2, 1)).isGreaterThan(0.95 * CAPACITY / 2);
+  }
+
+  /** Returns the timely decisions a second. */
+  private double runLoad(int decisionsPerSecond, int seconds) {
+    timelyCount = 0;
+    for (int i = 0; i < decisionsPerSecond * seconds; i++) {
+      LargeFakeCluster.Client client = clients.get(random.nextInt(clients.size()));
+      int number = eventCount++;
+      EncodedEvent event =
+          client
+              .core
+              .getEncoder()
+              .encode(
+                  "payments",
+                  Fixtures.createEvent("e" + number, "card_id", "c" + number),
+                  OptionalLong.empty());
+      long delayNanos = random.nextLong(seconds * SECOND);
+      long dueAt = cluster.now + delayNanos;
+      client.schedule(delayNanos, () -> sendDecision(client, event, 0, dueAt));
+    }
+    cluster.runFor(seconds * 1000L);
+    return (double) timelyCount / seconds;
+  }
+
+  private void sendDecision(
+      LargeFakeCluster.Client client, EncodedEvent event, int retryCount, long dueAt) {
+    client.core.decide(
+        event,
+        retryCount > 0,
+        READS,
+        OPTIONS,
+        decision -> {
+          if (isSuccess(decision)) {
+            timelyCount += cluster.now - dueAt <= 100 * MILLISECOND ? 1 : 0;
+          } else if (retryCount < maxRetryCount) {
+            client.schedule(0, () -> sendDecision(client, event, retryCount + 1, dueAt));
+          }
+        });
+  }
+
+  private static boolean isSuccess(DecisionContext decision) {
+    return decision.getStatus() == ReadStatus.FRESH && decision.write().isAcknowledged();
+  }
+
+  private int countStoredEvents() {
+    Set<ByteBuffer> ids = new HashSet<>();
+    RecordCursor cursor = new RecordCursor();
+    for (byte[] batch : cluster.writtenBatches) {
+      for (cursor.reset(batch, 0, batch.length); cursor.next(); ) {
+        ids.add(ByteBuffer.wrap(batch, cursor.getEventIdStart(), cursor.getEventIdLength()));
+      }
+    }
+    return ids.size();
+  }
+}
