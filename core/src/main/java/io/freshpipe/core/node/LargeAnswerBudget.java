@@ -123,7 +123,8 @@ final class LargeAnswerBudget {
       if (largeAnswerBytes > 0) {
         bucket.charge((double) (nowNanos - startNanos + SEND_NANOS_PER_BYTE * largeAnswerBytes));
       } else if (cpuNanos > COSTLY_EVALUATION_NANOS) {
-        ignoredSlowCount = 0;
+        // Caching a row is often this slow, but rarely uses up the budget.
+        ignoredSlowCount = hasPermit(nowNanos) ? ignoredSlowCount : 0;
         if (remainingIdleNanos > 0) {
           remainingIdleNanos -= Math.max(cpuNanos, nowNanos - startNanos);
         } else {

@@ -11,7 +11,7 @@ import io.freshpipe.core.feature.ViewProgram;
  * update is appended; when the pending ones outgrow a share of the state, they are folded into it.
  * A read folds them into a scratch copy. A row whose state exceeds a size limit stays decoded on
  * the heap instead, where the cost of an update or a read does not depend on its size. The limit is
- * higher under heap pressure. All forms give the same answers. See journal/row-store.md.
+ * higher under heap pressure. A row that is read often stays decoded too. All forms give the same answers. See journal/row-store.md.
  */
 final class CachedRows implements AutoCloseable {
   private static final int MIN_PENDING_BYTES = 384;
@@ -82,6 +82,17 @@ final class CachedRows implements AutoCloseable {
     table.copyData(location, data);
     return workspace.decodeRow(
         data, 0, stateLength, dataLength, evictionTime, memory.getMaxRowBytes());
+  }
+
+  boolean isPacked(int location) {
+    return !HeapRows.isHeapRowId(table.getStateLength(location));
+  }
+
+  /** Replaces a packed row with {@code row}, which {@link #openRow} has just returned for it. */
+  void keepDecoded(int location, RowState row, RowWorkspace workspace) {
+    DetachedRow decoded = DetachedRow.createDecoded(row, workspace);
+    table.replaceData(location, registerRow(decoded), decoded.state(), 0, 0, 0);
+    updateHeapAccounting();
   }
 
   /** Adds the row of a key that has none here. */

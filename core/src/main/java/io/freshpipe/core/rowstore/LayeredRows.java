@@ -309,12 +309,13 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     boolean isFoldDue =
         updateBytes > MAX_UNCACHED_UPDATE_BYTES
             && CachedRows.isFoldDue(cursor.stateLength, cursor.stateLength + updateBytes);
-    if ((isFoldDue || row.wasEverLarge())
+    boolean isHot = updateBytes > MAX_UNCACHED_UPDATE_BYTES && cache.recordFold(hash, evictionTime);
+    if ((isFoldDue || isHot || row.wasEverLarge())
         && memory.getHeapFraction() < 1
         && !cache.hasRow(hash, key)) {
       int maxPackedBytes = CachedRows.computeMaxPackedBytes(program, memory);
       cache.addRow(
-          hash, key, DetachedRow.create(row, cursor.stateLength, maxPackedBytes, workspace));
+          hash, key, isHot ? DetachedRow.createDecoded(row, workspace) : DetachedRow.create(row, cursor.stateLength, maxPackedBytes, workspace));
       prefixes.forEach(Prefix::markCached);
     }
     return row;

@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * the least recently used rows in constant time.
  */
 final class RowCache {
+  /** The rest of the heap is for large rows, which cost more to decode again. */
+  private static final double MAX_HEAP_FRACTION_FOR_HOT_ROWS = 0.25;
+
+  private final HotKeys hotKeys = new HotKeys();
   private final ViewProgram program;
   private final RowMemory memory;
   private CachedRows young;
@@ -62,10 +66,25 @@ final class RowCache {
    */
   @Nullable RowState findRow(
       int hash, byte[] key, List<Prefix> prefixes, long evictionTime, RowWorkspace workspace) {
-    return hasRowWithin(hash, key, prefixes)
-            && tryRefreshRow(hash, key, prefixes, evictionTime, workspace)
-        ? young.openRow(young.findRow(hash, key, 0, key.length), evictionTime, workspace)
-        : null;
+    if (!hasRowWithin(hash, key, prefixes)
+        || !tryRefreshRow(hash, key, prefixes, evictionTime, workspace)) {
+      return null;
+    }
+    int location = young.findRow(hash, key, 0, key.length);
+    RowState row = young.openRow(location, evictionTime, workspace);
+    if (young.isPacked(location) && recordFold(hash, evictionTime)) {
+      young.keepDecoded(location, row, workspace);
+    }
+    return row;
+  }
+
+  /**
+   * Records that a read has decoded a row and folded its pending updates, and returns whether the
+   * row should stay decoded, so that it takes each update once.
+   */
+  boolean recordFold(int hash, long evictionTime) {
+    return hotKeys.recordRead(hash, evictionTime)
+        && memory.getHeapFraction() < MAX_HEAP_FRACTION_FOR_HOT_ROWS;
   }
 
   /**

@@ -108,6 +108,22 @@ class PastOffsetTest {
   }
 
   @Test
+  void hotRowStaysDecodedAndHasEveryUpdate() {
+    try (TestView view = createView(1 << 30)) {
+      appendRecords(view, Collections.nCopies(200, "hot"));
+      assertThat(readCount(view, "hot", log.size())).isEqualTo(log.size());
+      long packedHeapBytes = view.rows.memory.getHeapBytes();
+
+      for (int i = 0; i < 10; i++) {
+        appendRecords(view, List.of("hot"));
+        assertThat(readCount(view, "hot", log.size())).isEqualTo(log.size());
+      }
+
+      assertThat(view.rows.memory.getHeapBytes()).isGreaterThan(packedHeapBytes);
+    }
+  }
+
+  @Test
   void aMergeKeepsTheOffsetsOfTheLastBudget() {
     try (TestView view = createView(1 << 30)) {
       appendRecords(view, Collections.nCopies(10, "key"));
