@@ -8,9 +8,10 @@ final class CpuQuota {
   static final long LOOP_STEP_NANOS = 100_000;
   static final long SLICE_NANOS = 250_000;
 
-  private static final long PERIOD_NANOS = 100 * Timeline.MILLISECOND;
+  private static final long DEFAULT_PERIOD_NANOS = 100 * Timeline.MILLISECOND;
 
   private final Timeline timeline;
+  private final long periodNanos;
   private final long limitNanos;
   private final boolean isReported;
   private long period;
@@ -19,21 +20,27 @@ final class CpuQuota {
 
   /** Creates a quota, which shows in the CPU load only if {@code isReported}. */
   CpuQuota(Timeline timeline, double cpuCount, boolean isReported) {
+    this(timeline, cpuCount, isReported, DEFAULT_PERIOD_NANOS);
+  }
+
+  CpuQuota(Timeline timeline, double cpuCount, boolean isReported, long periodNanos) {
+    this.periodNanos = periodNanos;
     this.timeline = timeline;
     this.isReported = isReported;
-    limitNanos = (long) (cpuCount * PERIOD_NANOS);
+    limitNanos = (long) (cpuCount * periodNanos);
   }
 
   /** Returns how long the process is throttled afterwards. */
   long chargeCpuTime(long nanos) {
     long nowNanos = timeline.getNowNanos();
-    if (nowNanos / PERIOD_NANOS > period) {
-      period = nowNanos / PERIOD_NANOS;
+    if (nowNanos / periodNanos > period) {
       previousUsedNanos = usedNanos;
-      usedNanos = 0;
+      // A step that exceeds the limit is paid from the following periods.
+      usedNanos = Math.max(0, usedNanos - (nowNanos / periodNanos - period) * limitNanos);
+      period = nowNanos / periodNanos;
     }
     usedNanos += nanos;
-    return usedNanos < limitNanos ? 0 : (period + 1) * PERIOD_NANOS - nowNanos;
+    return usedNanos < limitNanos ? 0 : (period + usedNanos / limitNanos) * periodNanos - nowNanos;
   }
 
   double getLoad() {

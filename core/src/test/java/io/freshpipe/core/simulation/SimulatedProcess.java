@@ -193,6 +193,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
 
   /** Passes the requests of one frame to the loops of their shards. */
   void submitRequests(List<Request> requests, Consumer<Response> reply) {
+    long arrivalNanos = timeline.getNowNanos();
     requests.stream()
         .collect(Collectors.groupingBy(node::selectShard, LinkedHashMap::new, Collectors.toList()))
         .forEach(
@@ -200,7 +201,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
                 loops
                     .get(shard.getId().index())
                     .submitAction(
-                        () -> batch.forEach(request -> shard.onClientRequest(request, reply))));
+                        () -> batch.forEach(request -> shard.onQueuedRequest(request, reply, timeline.getNowNanos() - arrivalNanos))));
   }
 
   /** Runs {@code action}, and with it all that the shards ask of each other. */
