@@ -11,7 +11,8 @@ import io.freshpipe.core.feature.ViewProgram;
  * update is appended; when the pending ones outgrow a share of the state, they are folded into it.
  * A read folds them into a scratch copy. A row whose state exceeds a size limit stays decoded on
  * the heap instead, where the cost of an update or a read does not depend on its size. The limit is
- * higher under heap pressure. A row that is read often stays decoded too. All forms give the same answers. See journal/row-store.md.
+ * higher under heap pressure. A row that is read often stays decoded too. All forms give the same
+ * answers. See journal/row-store.md.
  */
 final class CachedRows implements AutoCloseable {
   private static final int MIN_PENDING_BYTES = 384;

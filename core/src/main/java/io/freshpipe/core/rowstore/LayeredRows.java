@@ -315,7 +315,11 @@ public final class LayeredRows implements RowStore, AutoCloseable {
         && !cache.hasRow(hash, key)) {
       int maxPackedBytes = CachedRows.computeMaxPackedBytes(program, memory);
       cache.addRow(
-          hash, key, isHot ? DetachedRow.createDecoded(row, workspace) : DetachedRow.create(row, cursor.stateLength, maxPackedBytes, workspace));
+          hash,
+          key,
+          isHot
+              ? DetachedRow.createDecoded(row, workspace)
+              : DetachedRow.create(row, cursor.stateLength, maxPackedBytes, workspace));
       prefixes.forEach(Prefix::markCached);
     }
     return row;

@@ -20,7 +20,7 @@ final class RowCache {
   /** The rest of the heap is for large rows, which cost more to decode again. */
   private static final double MAX_HEAP_FRACTION_FOR_HOT_ROWS = 0.25;
 
-  private final HotKeys hotKeys = new HotKeys();
+  private final HotRowDetector hotRows = new HotRowDetector();
   private final ViewProgram program;
   private final RowMemory memory;
   private CachedRows young;
@@ -83,7 +83,7 @@ final class RowCache {
    * row should stay decoded, so that it takes each update once.
    */
   boolean recordFold(int hash, long evictionTime) {
-    return hotKeys.recordRead(hash, evictionTime)
+    return hotRows.recordRead(hash, evictionTime)
         && memory.getHeapFraction() < MAX_HEAP_FRACTION_FOR_HOT_ROWS;
   }
 

@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.KeyRead;
-import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.NodeAddress;
@@ -14,7 +13,6 @@ import io.freshpipe.protocol.message.ReadArguments;
 import io.freshpipe.protocol.message.ReadEvent;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
-import io.freshpipe.protocol.message.Stage;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,7 +73,8 @@ class ReadAdmissionTest {
     leader =
         nodes.cluster.findProcess(
             NodeInspector.findGroup(nodes.cluster.findProcess(1).getNode(), 0).getLeaderId());
-    metadataVersion = ((Response.Context) nodes.sendRequest(1, createRead(null, 0, 1000))).metadataVersion();
+    metadataVersion =
+        ((Response.Context) nodes.sendRequest(1, createRead(null, 0, 1000))).metadataVersion();
     leader.getClock().setQuota(quota);
   }
 
@@ -153,10 +152,12 @@ class ReadAdmissionTest {
     for (int i = 0; i < rate * durationMillis / 1000; i++) {
       int rank = computeRank(decisionCount++);
       Map<String, Object> payment =
-          Map.of("event_id", decisionCount, "event_time", nodes.timeline.getWallMillis(), "card", "c");
+          Map.of(
+              "event_id", decisionCount, "event_time", nodes.timeline.getWallMillis(), "card", "c");
       byte[] record = client.encodePayment(payment).getRecords().getFirst().bytes();
       ReadEvent event = new ReadEvent(record, ReadEvent.Position.BEFORE_NEXT_WRITE);
-      outcomes.add(sendRequests(List.of(createRead(event, rank, timeoutMillis), createWrite(record))));
+      outcomes.add(
+          sendRequests(List.of(createRead(event, rank, timeoutMillis), createWrite(record))));
       nodes.timeline.runFor(SECOND / rate);
     }
     return outcomes;
@@ -189,7 +190,19 @@ class ReadAdmissionTest {
 
   private Request createWrite(byte[] record) {
     return new Request.Write(
-        2, 0, metadataVersion, nodes.getHistoryId(), false, record, false, false, List.of(), NodeAddress.NO_NODE,
-        RecordBatch.NO_BATCH_ID, true, 0, List.of());
+        2,
+        0,
+        metadataVersion,
+        nodes.getHistoryId(),
+        false,
+        record,
+        false,
+        false,
+        List.of(),
+        NodeAddress.NO_NODE,
+        RecordBatch.NO_BATCH_ID,
+        true,
+        0,
+        List.of());
   }
 }

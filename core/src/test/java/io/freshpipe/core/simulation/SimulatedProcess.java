@@ -201,7 +201,11 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
                 loops
                     .get(shard.getId().index())
                     .submitAction(
-                        () -> batch.forEach(request -> shard.onQueuedRequest(request, reply, timeline.getNowNanos() - arrivalNanos))));
+                        () ->
+                            batch.forEach(
+                                request ->
+                                    shard.onQueuedRequest(
+                                        request, reply, timeline.getNowNanos() - arrivalNanos))));
   }
 
   /** Runs {@code action}, and with it all that the shards ask of each other. */

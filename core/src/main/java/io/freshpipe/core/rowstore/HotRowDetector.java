@@ -4,7 +4,7 @@ package io.freshpipe.core.rowstore;
  * Detects the keys of one store that are read several times a second, with a direct-mapped table of
  * their hashes. A wrong result only changes the form in which a row is cached.
  */
-final class HotKeys {
+final class HotRowDetector {
   private static final int SLOT_COUNT = 64;
 
   /** A key is hot after this many further reads, each within the gap of the one before. */
