@@ -119,7 +119,7 @@ final class EventCounts {
           seededCounts == null
               ? 0
               : seededCounts.countEvents(
-                  answer.view().keySpace(),
+                  answer.view(),
                   answer.keyIndex(),
                   answer.version(),
                   total.stream().name(),

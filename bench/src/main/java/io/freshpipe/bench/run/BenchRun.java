@@ -291,6 +291,7 @@ public final class BenchRun {
         new SeededCounts(
             workload,
             history,
+            options.seededReplays(),
             client.getRoutingTable().catalog(),
             context.admin().getPartitionCount());
     context.recorder().visitCheckers(checker -> checker.setSeededCounts(counts)).get();

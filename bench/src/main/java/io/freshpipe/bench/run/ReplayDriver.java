@@ -140,6 +140,11 @@ final class ReplayDriver {
     ViewStatus newest = Collections.max(existing, Comparator.comparingInt(ViewStatus::version));
     boolean isSeededReplay =
         context.options().seededHistory() != null && newest.state().equals("PAUSED");
+    if (isSeededReplay == context.options().seededReplays().percents().isEmpty()) {
+      throw new IOException(
+          "--replayed-percent must be the same as for 'bench format', but view %s has %s paused replay"
+              .formatted(view.name(), isSeededReplay ? "a" : "no"));
+    }
     int version = newest.version() + (isSeededReplay ? 0 : 1);
     context.clock().sleepUntil(schedule.warmUpStartNanos());
     long startNanos = context.clock().getNanos();

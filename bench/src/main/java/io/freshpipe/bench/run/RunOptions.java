@@ -2,6 +2,7 @@ package io.freshpipe.bench.run;
 
 import io.freshpipe.bench.cluster.Fault;
 import io.freshpipe.bench.workload.SeededHistory;
+import io.freshpipe.bench.workload.SeededReplays;
 import io.freshpipe.client.Credentials;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,6 +38,7 @@ public record RunOptions(
     Duration duration,
     long historyEventCount,
     @Nullable SeededHistory seededHistory,
+ SeededReplays seededReplays,
     double replayMultiple,
     double backfillMultiple,
     int producerCount,

@@ -49,6 +49,10 @@ final class TemplateVerifier {
             .reportViolation(new Violation(Violation.Kind.UNREADABLE, subject + result.error()));
         continue;
       }
+      // The read-back checks these partitions' rows, under the live keys.
+      if (context.options().seededReplays().hasLiveKeys(context.workload().getFile(), view.name(), version, result.partition(), context.admin().getPartitionCount())) {
+        continue;
+      }
       for (TotalFeature total : totals) {
         Long expected =
             keys.countEventsSince(

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 public final class SeededKeys {
   public static final int NO_RANK = -1;
 
-  /** The version whose rows are seeded. A replay builds the template's own keys instead. */
+  /** The version whose rows are seeded. A fold builds the template's own keys instead. */
   public static final int SEEDED_VERSION = 1;
 
   /** A prime, so that every generator owns some of the sampled keys. */

@@ -18,6 +18,7 @@ import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.admin.CredentialOptions;
 import io.freshpipe.cli.cluster.LocalCluster;
+import io.freshpipe.cli.seed.ReplayedPercentOption;
 import io.freshpipe.cli.seed.SeedCommand;
 import io.freshpipe.cli.seed.SeedTemplate;
 import io.freshpipe.cli.seed.SeededFormatCommand;
@@ -146,6 +147,8 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "DIR",
       description = "Runs on the day-35 rows and history from 'bench seed', with its workload.")
   @Nullable Path templateDirectory;
+
+  @Mixin ReplayedPercentOption replayedPercent = new ReplayedPercentOption();
 
   @Option(
       names = "--interface",
@@ -277,7 +280,7 @@ public final class BenchCommand implements Callable<Integer> {
         new ManagedCluster(local.dataDirectory, spec.commandLine().getErr())) {
       cluster.startCluster(
           local.createClusterOptions(file),
-          template == null ? LocalCluster::formatEmptyNodes : new SeededFormatter(template));
+          template == null ? LocalCluster::formatEmptyNodes : new SeededFormatter(template, replayedPercent.toReplays()));
       if (local.cpuList != null) {
         CpuAffinity.avoidCpus(local.cpuList);
       }
@@ -308,6 +311,9 @@ public final class BenchCommand implements Callable<Integer> {
     requireOption(
         (workloadFile == null) != (templateDirectory == null),
         "exactly one of --workload FILE and --seeded-history DIR is required");
+    requireOption(
+        templateDirectory != null || replayedPercent.toReplays().percents().isEmpty(),
+        "--replayed-percent needs --seeded-history");
     requireOption(
         url == null || localOptions == null,
         "--url excludes the options of a local cluster, such as --nodes and --fault");
@@ -402,6 +408,7 @@ public final class BenchCommand implements Callable<Integer> {
                   historyEventCount,
                   template == null ? nodeCount * file.load().historyEventsPerNode() : 0),
               template == null ? null : template.history(),
+ replayedPercent.toReplays(),
               replayMultiple,
               backfillMultiple,
               Objects.requireNonNullElse(

@@ -9,6 +9,7 @@ import io.freshpipe.bench.run.Generator;
 import io.freshpipe.bench.run.LoadInterface;
 import io.freshpipe.bench.run.RunOptions;
 import io.freshpipe.bench.workload.Scale;
+import io.freshpipe.bench.workload.SeededReplays;
 import io.freshpipe.bench.workload.Workload;
 import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.cli.cluster.ClusterOptions;
@@ -76,6 +77,7 @@ public final class DemoCommand implements Callable<Integer> {
               DURATION,
               HISTORY_EVENT_COUNT,
               null,
+              SeededReplays.NONE,
               REPLAY_MULTIPLE,
               0,
               2,

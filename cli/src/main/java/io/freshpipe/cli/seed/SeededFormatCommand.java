@@ -1,12 +1,12 @@
 package io.freshpipe.cli.seed;
 
-import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.node.FormatCommand;
 import io.freshpipe.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The {@code bench format} command. */
@@ -23,23 +23,11 @@ public final class SeededFormatCommand extends FormatCommand {
       description = "The output of 'bench seed', on the file system of data_dir.")
   Path templateDirectory;
 
-  @Option(
-      names = "--replayed-percent",
-      paramLabel = "N",
-      split = ",",
-      description =
-          "Adds a paused replay of each view, finished in this share of the partitions. Equal on all nodes."
-              + " A list has a share for each view, in the workload's order, and repeats if it is shorter.")
-  List<Double> replayedPercents = List.of();
+  @Mixin ReplayedPercentOption replayedPercent;
 
   @Override
   protected void formatNode(NodeConfig config, int partitionCount) throws IOException {
-    for (double percent : replayedPercents) {
-      if (!(percent >= 0 && percent <= 100)) {
-        throw new CommandException("--replayed-percent must be from 0 to 100, but is " + percent);
-      }
-    }
-    new SeededFormatter(SeedTemplate.open(templateDirectory), replayedPercents)
+    new SeededFormatter(SeedTemplate.open(templateDirectory), replayedPercent.toReplays())
         .formatNodes(List.of(config), partitionCount);
   }
 }

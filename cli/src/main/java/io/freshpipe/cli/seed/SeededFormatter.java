@@ -2,6 +2,7 @@ package io.freshpipe.cli.seed;
 
 import io.freshpipe.bench.workload.KeySpace;
 import io.freshpipe.bench.workload.SeededKeys;
+import io.freshpipe.bench.workload.SeededReplays;
 import io.freshpipe.bench.workload.Workload;
 import io.freshpipe.cli.cluster.LocalCluster;
 import io.freshpipe.core.control.ClusterMetadata;
@@ -25,17 +26,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/**
- * Formats nodes so that each of their partitions has a template's history and rows.
- *
- * @param replayedPercents unless empty, each view also gets a paused replay, which has finished
- *     this share of the partitions. The list repeats over the workload's views.
- */
-public record SeededFormatter(SeedTemplate template, List<Double> replayedPercents)
+/** Formats nodes so that each of their partitions has a template's history and rows. */
+public record SeededFormatter(SeedTemplate template, SeededReplays replays)
     implements LocalCluster.Formatter {
-  public SeededFormatter(SeedTemplate template) {
-    this(template, List.of());
-  }
 
   @Override
   public void formatNodes(List<NodeConfig> configs, int partitionCount) throws IOException {
@@ -51,7 +44,7 @@ public record SeededFormatter(SeedTemplate template, List<Double> replayedPercen
         new StorageFormatter(
             configs.getFirst(),
             partitionCount,
-            replayedPercents.isEmpty()
+            replays.percents().isEmpty()
                 ? template.compileCatalog()
                 : template.compileCatalogWithReplays(),
             new Watermark(
@@ -95,8 +88,7 @@ public record SeededFormatter(SeedTemplate template, List<Double> replayedPercen
           partition -> {
             linkSegments(source, target, partition);
             for (ViewEntry view : metadata.catalog().views()) {
-              if (!view.active()
-                  && 100.0 * partition / metadata.getPartitionCount() >= getReplayedPercent(view)) {
+              if (!replays.hasLiveKeys(template.file(), view.definition().name(), view.definition().version(), partition, metadata.getPartitionCount())) {
                 continue;
               }
               ViewEntry seeded =
@@ -112,16 +104,10 @@ public record SeededFormatter(SeedTemplate template, List<Double> replayedPercen
                   targetFiles,
                   partition,
                   view.definition().id(),
-                  key -> view.active() ? mapping.mapKey(partition, key) : key);
+                  key -> mapping.mapKey(partition, key));
             }
           });
     }
-  }
-
-  private double getReplayedPercent(ViewEntry view) {
-    int viewIndex =
-        List.copyOf(template.file().pipeline().views().keySet()).indexOf(view.definition().name());
-    return replayedPercents.get(viewIndex % replayedPercents.size());
   }
 
   private static void linkSegments(DataDirectory source, DataDirectory target, int partition)

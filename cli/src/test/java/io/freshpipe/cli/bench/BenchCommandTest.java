@@ -115,9 +115,12 @@ class BenchCommandTest {
     assertThat(report.get("checked_value_count").asLong()).isPositive();
   }
 
-  /** Without replays the read-back checks the seeded rows, and with them the seeded history. */
+  /**
+   * Without replays the read-back checks the seeded rows, and with them the seeded history. A slow
+   * next replay leaves it the version that was seeded in all partitions.
+   */
   @ParameterizedTest
-  @CsvSource({"0, 8s, 0", "max, 40s, 1"})
+  @CsvSource({"0, 8s, 0", "max, 40s, 1", "5 --replayed-percent 100, 8s, 3"})
   void checksAnswersOnASeededHistory(
       String replayRate, String duration, int minPromotionCount, @TempDir Path directory)
       throws IOException {
