@@ -33,6 +33,15 @@ public final class NodeLoop implements Executor {
   /** When other work is this late, reads get as much time as it. Their ratio is inverse to that. */
   private static final double EQUAL_SHARE_LATENESS_NANOS = 50e6;
 
+  /**
+   * A poll of many clients' sockets can take several times {@link #MAX_SLICE_NANOS}. So beyond that
+   * lateness, a slice grows further, until the queue stops growing. See
+   * journal/write-stall-after-crash.md.
+   */
+  private static final double LATENESS_PER_SLICE_EXTENSION = 16;
+
+  private static final long MAX_SLICE_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
   private static final double MIN_READ_RATIO = 0.5;
   private static final double MAX_READ_RATIO = 4;
 
@@ -219,7 +228,7 @@ public final class NodeLoop implements Executor {
     long nowNanos = clock.getMonotonicNanos();
     long startNanos = nowNanos;
     long latenessNanos = nowNanos - Math.min(nowNanos, getNextDeadlineNanos());
-    long endNanos = nowNanos + Math.clamp(latenessNanos / 2, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
+    long endNanos = nowNanos + computeSliceNanos(latenessNanos);
     for (;
         getNextDeadlineNanos() <= nowNanos && nowNanos < endNanos;
         nowNanos = clock.getMonotonicNanos()) {
@@ -234,6 +243,13 @@ public final class NodeLoop implements Executor {
     double readRatio =
         Math.clamp(EQUAL_SHARE_LATENESS_NANOS / latenessNanos, MIN_READ_RATIO, MAX_READ_RATIO);
     readBudgetNanos = (long) (readRatio * Math.max(MAX_SLICE_NANOS, nowNanos - startNanos));
+  }
+
+  private static long computeSliceNanos(long latenessNanos) {
+    double extensionNanos =
+        (latenessNanos - EQUAL_SHARE_LATENESS_NANOS) / LATENESS_PER_SLICE_EXTENSION;
+    return Math.clamp(latenessNanos / 2, MIN_SLICE_NANOS, MAX_SLICE_NANOS)
+        + Math.clamp((long) extensionNanos, 0, MAX_SLICE_EXTENSION_NANOS);
   }
 
   private long getNextDeadlineNanos() {
