@@ -38,7 +38,7 @@ public record RunOptions(
     Duration duration,
     long historyEventCount,
     @Nullable SeededHistory seededHistory,
- SeededReplays seededReplays,
+    SeededReplays seededReplays,
     double replayMultiple,
     double backfillMultiple,
     int producerCount,

@@ -50,7 +50,15 @@ final class TemplateVerifier {
         continue;
       }
       // The read-back checks these partitions' rows, under the live keys.
-      if (context.options().seededReplays().hasLiveKeys(context.workload().getFile(), view.name(), version, result.partition(), context.admin().getPartitionCount())) {
+      if (context
+          .options()
+          .seededReplays()
+          .hasLiveKeys(
+              context.workload().getFile(),
+              view.name(),
+              version,
+              result.partition(),
+              context.admin().getPartitionCount())) {
         continue;
       }
       for (TotalFeature total : totals) {

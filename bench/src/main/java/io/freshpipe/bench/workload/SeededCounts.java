@@ -17,11 +17,15 @@ public final class SeededCounts {
   private final List<int[]> ranksByKeyIndex = new ArrayList<>();
 
   public SeededCounts(
-      Workload workload, SeededHistory history, SeededReplays replays, Catalog catalog, int partitionCount) {
- file = workload.getFile();
- this.replays = replays;
- this.catalog = catalog;
- this.partitionCount = partitionCount;
+      Workload workload,
+      SeededHistory history,
+      SeededReplays replays,
+      Catalog catalog,
+      int partitionCount) {
+    file = workload.getFile();
+    this.replays = replays;
+    this.catalog = catalog;
+    this.partitionCount = partitionCount;
     Scale scale = workload.getScale();
     for (KeySpace keySpace : workload.getKeySpaces()) {
       TemplateKeys template = new TemplateKeys(workload.getFile(), keySpace.getEntity(), history);
@@ -52,7 +56,8 @@ public final class SeededCounts {
             keySpace.formatKey(keyIndex).getBytes(StandardCharsets.UTF_8),
             partitionCount);
     int rank = ranksByKeyIndex.get(keySpace.getId())[keyIndex];
-    return rank == SeededKeys.NO_RANK || !replays.hasLiveKeys(file, view.name(), version, partition, partitionCount)
+    return rank == SeededKeys.NO_RANK
+            || !replays.hasLiveKeys(file, view.name(), version, partition, partitionCount)
         ? 0
         : templates.get(keySpace.getId()).countEventsSince(rank, stream, startMillis);
   }

@@ -280,7 +280,9 @@ public final class BenchCommand implements Callable<Integer> {
         new ManagedCluster(local.dataDirectory, spec.commandLine().getErr())) {
       cluster.startCluster(
           local.createClusterOptions(file),
-          template == null ? LocalCluster::formatEmptyNodes : new SeededFormatter(template, replayedPercent.toReplays()));
+          template == null
+              ? LocalCluster::formatEmptyNodes
+              : new SeededFormatter(template, replayedPercent.toReplays()));
       if (local.cpuList != null) {
         CpuAffinity.avoidCpus(local.cpuList);
       }
@@ -408,7 +410,7 @@ public final class BenchCommand implements Callable<Integer> {
                   historyEventCount,
                   template == null ? nodeCount * file.load().historyEventsPerNode() : 0),
               template == null ? null : template.history(),
- replayedPercent.toReplays(),
+              replayedPercent.toReplays(),
               replayMultiple,
               backfillMultiple,
               Objects.requireNonNullElse(

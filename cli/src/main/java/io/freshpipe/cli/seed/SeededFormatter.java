@@ -88,7 +88,12 @@ public record SeededFormatter(SeedTemplate template, SeededReplays replays)
           partition -> {
             linkSegments(source, target, partition);
             for (ViewEntry view : metadata.catalog().views()) {
-              if (!replays.hasLiveKeys(template.file(), view.definition().name(), view.definition().version(), partition, metadata.getPartitionCount())) {
+              if (!replays.hasLiveKeys(
+                  template.file(),
+                  view.definition().name(),
+                  view.definition().version(),
+                  partition,
+                  metadata.getPartitionCount())) {
                 continue;
               }
               ViewEntry seeded =

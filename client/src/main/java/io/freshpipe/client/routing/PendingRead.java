@@ -327,6 +327,7 @@ final class PendingRead {
         isSent() && (wasShed || expectsResponse(now))
             ? selector.selectHedgeTargets(untriedIds, partition, now - firstAttemptAt, now)
             : selector.selectHealthiest(untriedIds, partition, now);
+    candidates = selector.getColdReplicas().preferWarm(candidates, read, partition, now);
     if (untriedIds.isEmpty()) {
       triedNodes.clear();
       backoff = Math.min(MAX_BACKOFF_NANOS, Math.max(MIN_BACKOFF_NANOS, backoff * 2));
@@ -349,7 +350,7 @@ final class PendingRead {
   }
 
   private boolean tryAcquireAttempt(List<Integer> candidates, long now) {
-    if (candidates.isEmpty()) {
+    if (candidates.isEmpty() || isPrematureColdHedge(candidates, now)) {
       return false;
     }
     boolean isAcquired = context.attemptBudget().tryAcquire(computeShare(candidates, now), now);
@@ -357,6 +358,16 @@ final class PendingRead {
       context.counters().refusedHedgeCount.increment();
     }
     return isAcquired;
+  }
+
+  /** A cold replica would rarely overtake a warm one, and its disk is busy loading the rows. */
+  private boolean isPrematureColdHedge(List<Integer> candidates, long now) {
+    ColdReplicas cold = selector.getColdReplicas();
+    return isSent()
+        && now < getOverdueAt()
+        && cold.areAllCold(candidates, read, partition, now)
+        && expectsResponse(now)
+        && !cold.areAllCold(pendingAttempts.keySet(), read, partition, now);
   }
 
   /** Returns the share of the budget that an attempt on one of {@code candidates} may use. */
@@ -777,6 +788,7 @@ final class PendingRead {
     if (answer == null) {
       return;
     }
+    selector.getColdReplicas().recordAnswer(nodeId, read, response.coldRankMask(), now);
     long summedBound = answer.nodeBoundNanos();
     long nodeBound = summedBound - attempt.getPeerElapsedNanos();
     // A declared source delays every replica alike.

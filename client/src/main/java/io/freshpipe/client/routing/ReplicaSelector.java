@@ -43,6 +43,7 @@ final class ReplicaSelector {
   private static final int RANK_STEP = 13;
 
   private final CoreContext context;
+  private final ColdReplicas coldReplicas;
   private final RandomGenerator random;
   private final int preferredNodeId;
   private final @Nullable String zone;
@@ -119,8 +120,13 @@ final class ReplicaSelector {
       CoreContext context, RandomGenerator random, int preferredNodeId, @Nullable String zone) {
     this.zone = zone;
     this.context = context;
+    coldReplicas = new ColdReplicas(context);
     this.random = random;
     this.preferredNodeId = preferredNodeId;
+  }
+
+  ColdReplicas getColdReplicas() {
+    return coldReplicas;
   }
 
   long getHedgeDelay(boolean isLatest) {

@@ -7,6 +7,7 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.ClockBaselines;
 import io.freshpipe.protocol.message.ClockReading;
+import io.freshpipe.protocol.message.ColdRanks;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.NodeAddress;
@@ -310,6 +311,7 @@ final class LargeFakeCluster {
         baselines,
         HistoryId.INITIAL,
         List.of(),
-        getLoadPercent(nodeId));
+        getLoadPercent(nodeId),
+        ColdRanks.NONE);
   }
 }

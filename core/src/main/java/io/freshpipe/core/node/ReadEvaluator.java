@@ -241,6 +241,7 @@ final class ReadEvaluator {
         read.clockCheck.createClockBaselines(coveredNanos),
         context.getLocalHistory().getId(),
         read.request.arguments().group().isEmpty() ? rows.arguments().group() : List.of(),
-        context.getLoadPercent());
+        context.getLoadPercent(),
+        context.computeColdRankMask(rows.groups()));
   }
 }

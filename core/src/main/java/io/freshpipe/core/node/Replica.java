@@ -249,6 +249,11 @@ final class Replica implements PartitionLog.Downstream {
   }
 
   @Override
+  public boolean hasColdRows() {
+    return views.hasColdActiveRows(partition);
+  }
+
+  @Override
   public @Nullable List<ViewProgram> findActivePrograms() {
     List<ViewProgram> programs = new ArrayList<>();
     for (FeatureGroup group : context.getCatalog().groups()) {

@@ -21,6 +21,7 @@ import io.freshpipe.core.processor.ProjectionWorkers;
 import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.rowstore.RowMemory;
+import io.freshpipe.core.rowstore.RowStore;
 import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
@@ -40,6 +41,7 @@ import io.freshpipe.core.transport.PeerNetwork;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.AppendRound;
+import io.freshpipe.protocol.message.ColdRanks;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
@@ -310,6 +312,20 @@ final class ShardContext implements PartitionHost, ServingHost {
   @Override
   public boolean hasIndexNodes() {
     return metadata != null && metadata.hasIndexNodes();
+  }
+
+  @Override
+  public int findReplicaRank(int partition) {
+    return metadata == null ? -1 : metadata.getPlacement(partition).hosts().indexOf(getNodeId());
+  }
+
+  /** Returns the {@link ColdRanks} of a version with {@code groups}. */
+  int computeColdRankMask(RowStore[] groups) {
+    int mask = replication.getHeartbeats().isColderThanPeers() ? ColdRanks.ALL : ColdRanks.NONE;
+    for (RowStore rows : groups) {
+      mask |= rows.getColdRankMask();
+    }
+    return mask;
   }
 
   @Nullable ClusterMetadata getMetadata() {

@@ -80,6 +80,7 @@ public final class PartitionLog implements RaftListener {
   private boolean isHistoryComplete;
   // Sampled by housekeeping, since every reply to the leader needs them.
   private boolean isServing;
+  private boolean hasColdRows;
   private long sampledProcessedIndex;
 
   private long accountedTailBytes;
@@ -98,6 +99,9 @@ public final class PartitionLog implements RaftListener {
     long getProcessedIndex();
 
     boolean isServing();
+
+    /** Returns whether reads of an active version would be refused or wait for the disk. */
+    boolean hasColdRows();
 
     /** Returns the programs of the active groups, or null while one is being compiled. */
     @Nullable List<ViewProgram> findActivePrograms();
@@ -331,6 +335,7 @@ public final class PartitionLog implements RaftListener {
   /** Drives sealing, compaction and history. Called every 100 to 500 ms. */
   public void runHousekeeping(long nowNanos) {
     isServing = downstream.isServing();
+    hasColdRows = downstream.hasColdRows();
     sampledProcessedIndex = downstream.getProcessedIndex();
     updateHistoryContext();
     purger.runHousekeeping(nowNanos);
@@ -601,7 +606,7 @@ public final class PartitionLog implements RaftListener {
     if (!recentIds.isLoaded() || !isHistoryComplete) {
       return TransferReason.INCOMPLETE_HISTORY;
     }
-    return isServing ? null : TransferReason.VIEWS_NOT_SERVED;
+    return isServing && !hasColdRows ? null : TransferReason.VIEWS_NOT_SERVED;
   }
 
   @Override

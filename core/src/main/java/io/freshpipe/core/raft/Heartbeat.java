@@ -13,7 +13,8 @@ import io.freshpipe.protocol.ByteWriter;
  * @param roundTripMillis the sender's shortest recent round trip to any peer
  * @param walPeakMillis the sender's {@link WalLatency#computePeakNanos}
  * @param defersLeadership whether the sender is rebuilding replicas, which leaves little CPU for
- *     leading, or is in its {@link LeadershipBackoff}
+ *     leading, is {@linkplain Heartbeats#isColderThanPeers cold}, or is in its {@link
+ *     LeadershipBackoff}
  * @param isWarmingUp whether the sender has started too recently to take over a peer's load
  * @param isLosingPackets whether many of the sender's packets to the receiver are lost
  * @param load an optional field, which release 0.4.0 does not send

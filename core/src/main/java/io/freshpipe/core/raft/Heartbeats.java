@@ -38,6 +38,8 @@ public final class Heartbeats {
   private long stallEndNanos = Long.MIN_VALUE;
   private boolean hasLoss;
   private boolean isWarmingUp;
+  private boolean hasBeenWarm;
+  private boolean isColderThanPeers;
   private long walPeakMillis;
   private boolean hasPeerWithFasterWal;
   private long packetLossExpiryNanos = Long.MIN_VALUE;
@@ -50,6 +52,15 @@ public final class Heartbeats {
 
   public void setWarmingUp(boolean isWarmingUp) {
     this.isWarmingUp = isWarmingUp;
+    hasBeenWarm |= !isWarmingUp;
+  }
+
+  /**
+   * Returns whether the node is loaded and has not been warm since its start, while most peers are.
+   * They should then keep its reads and leaderships.
+   */
+  public boolean isColderThanPeers() {
+    return isColderThanPeers;
   }
 
   /**
@@ -107,6 +118,8 @@ public final class Heartbeats {
   public void onTick(long nowNanos, long latenessNanos) {
     roundTrips.recordLoopState(latenessNanos, capacity.isSaturated());
     detectPacketLoss(nowNanos);
+    isColderThanPeers =
+        isWarmingUp && !hasBeenWarm && pacingIntervalNanos > 0 && areMostPeersWarm(nowNanos);
     for (HeartbeatLink link : links.values()) {
       if (link.isUsed(nowNanos)) {
         scheduleHeartbeat(link.peerId);
@@ -171,7 +184,7 @@ public final class Heartbeats {
           link.createHeartbeat(
               roundTrips.getMinMillis(),
               walPeakMillis,
-              isRecovering || backoff.isActive(nowNanos),
+              isRecovering || isColderThanPeers || backoff.isActive(nowNanos),
               isWarmingUp,
               capacity.computeSpareCount(nowNanos),
               pacingIntervalNanos,
@@ -222,6 +235,16 @@ public final class Heartbeats {
   /** See {@link RoundTripMonitor#computeTimeoutExtensionNanos}. */
   long computeTimeoutExtensionNanos() {
     return roundTrips.computeTimeoutExtensionNanos();
+  }
+
+  private boolean areMostPeersWarm(long nowNanos) {
+    int balance = 0;
+    for (HeartbeatLink link : links.values()) {
+      if (link.hasRecentHeartbeat(nowNanos)) {
+        balance += link.isPeerWarmingUp(nowNanos) ? -1 : 1;
+      }
+    }
+    return balance > 0;
   }
 
   /** Loss on most links is this node's own, and so affects its clients too. */

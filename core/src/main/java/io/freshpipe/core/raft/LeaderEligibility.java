@@ -8,7 +8,10 @@ public enum LeaderEligibility implements CodedEnum {
   STALLED(0),
   /** It lacks history or the table of recent ids, so it cannot detect every duplicate. */
   INCOMPLETE(1),
-  /** It holds all data, but does not serve every view yet, loses packets, or misses a voter. */
+  /**
+   * It holds all data, but does not serve every view from memory yet, loses packets, or misses a
+   * voter.
+   */
   COMPLETE(2),
   SERVING(3);
 

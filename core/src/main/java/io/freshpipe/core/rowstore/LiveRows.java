@@ -37,6 +37,12 @@ public final class LiveRows implements RowStore, AutoCloseable {
   /** With a recent read for this many rows, a {@link RowLocator} repays its cost in a minute. */
   private static final int MAX_LOCATED_ROWS_PER_READ = 64;
 
+  /**
+   * Each further rank multiplies the price of a base by this. If memory is short, the nodes then
+   * keep different partitions, and clients find each one in memory at its first replica.
+   */
+  private static final double PRICE_FACTOR_PER_RANK = 4;
+
   private final LayeredRows rows;
   private final Owner owner;
   private final RowStoreManager manager;
@@ -55,6 +61,8 @@ public final class LiveRows implements RowStore, AutoCloseable {
   private boolean hasFailed;
   private long imageDeadlineNanos = Long.MIN_VALUE;
   private boolean hasDelayedRead;
+  // Whether the rows were active and on disk when they joined, and no load has ended since.
+  private boolean isRecovering;
   private boolean wasActive;
   private double recentReadCount;
   private long sampledChainBytes;
@@ -79,6 +87,16 @@ public final class LiveRows implements RowStore, AutoCloseable {
       return true;
     }
 
+    /** Returns the node's index among the partition's replicas. */
+    default int getReplicaRank() {
+      return 0;
+    }
+
+    /** See {@link RowStore#getColdRankMask}. */
+    default int getColdRankMask() {
+      return 0;
+    }
+
     /** Returns the lowest offset at which a waiting read needs a row. */
     default long getMinReadOffset() {
       return NEWEST_OFFSET;
@@ -101,6 +119,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
     rows.startServing(offset, manager.getUpdateBuffer());
     if (!getBase().isResident()) {
       imageDeadlineNanos = manager.getNowNanos() + IMAGE_TIMEOUT_NANOS;
+      isRecovering = owner.isActive();
     }
     mergeDeadlineNanos = manager.drawMergeDeadline();
     compactionDeadlineNanos = manager.drawDeadline(0, getCompactionIntervalNanos());
@@ -121,6 +140,11 @@ public final class LiveRows implements RowStore, AutoCloseable {
   @Override
   public long getEvictionTime() {
     return rows.getEvictionTime();
+  }
+
+  @Override
+  public int getColdRankMask() {
+    return owner.getColdRankMask();
   }
 
   @Override
@@ -273,6 +297,11 @@ public final class LiveRows implements RowStore, AutoCloseable {
     return merge != null;
   }
 
+  /** Returns whether the replica's reads and leadership wait for the load of its base. */
+  boolean isRecovering() {
+    return isRecovering;
+  }
+
   boolean isLoadingImage() {
     return imageLoad != null;
   }
@@ -317,7 +346,9 @@ public final class LiveRows implements RowStore, AutoCloseable {
 
   /** Returns the price of keeping the base in memory. A few reads hardly change it. */
   double computeBaseBytesPerRead() {
-    return getBase().getSizeBytes() / (PRIOR_READ_COUNT + recentReadCount);
+    return getBase().getSizeBytes()
+        * Math.pow(PRICE_FACTOR_PER_RANK, owner.getReplicaRank())
+        / (PRIOR_READ_COUNT + recentReadCount);
   }
 
   void runHousekeeping(long nowNanos) {
@@ -380,12 +411,19 @@ public final class LiveRows implements RowStore, AutoCloseable {
   }
 
   /** Reads from disk cost more CPU time than this load, so it does not wait for slack after one. */
+  private WorkClass selectLoadClass() {
+    if (isRecovering) {
+      return WorkClass.RECOVERY;
+    }
+    return hasDelayedRead ? WorkClass.SEALING : WorkClass.REPAIR;
+  }
+
   void startImageLoad() {
     imageLoad =
         manager
             .getExecutor()
             .submitTask(
-                hasDelayedRead ? WorkClass.SEALING : WorkClass.REPAIR,
+                selectLoadClass(),
                 programId,
                 new LoadImageTask(getBase().duplicate()),
                 image -> {
@@ -450,6 +488,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
 
   private void endImageLoad() {
     imageLoad = null;
+    isRecovering = false;
     stopWaitingForImage();
   }
 

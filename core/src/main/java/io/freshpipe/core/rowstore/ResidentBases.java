@@ -14,6 +14,9 @@ final class ResidentBases {
   /** A base displaces only those with this many times its bytes for each read. */
   private static final double DISPLACEMENT_RATIO = 2;
 
+  /** A load has one read in flight, which leaves a disk mostly idle. */
+  private static final int MAX_RECOVERY_LOAD_COUNT = 3;
+
   private static final Comparator<LiveRows> LOAD_ORDER =
       Comparator.comparingDouble(LiveRows::computeBaseBytesPerRead);
 
@@ -52,6 +55,36 @@ final class ResidentBases {
     return candidates;
   }
 
+  /**
+   * Starts the loads of recovering bases that fit in {@code freeBytes}, several at once. Returns
+   * whether any is running.
+   */
+  boolean startRecoveryLoads(Collection<LiveRows> plannedStores, long freeBytes, long nowNanos) {
+    List<LiveRows> loading = new ArrayList<>();
+    List<LiveRows> waiting = new ArrayList<>();
+    for (LiveRows store : plannedStores) {
+      if (store.isLoadingImage()) {
+        loading.add(store);
+      } else if (store.isRecovering()
+          && !store.getBase().isResident()
+          && store.canStartTask(nowNanos)) {
+        waiting.add(store);
+      }
+    }
+    waiting.sort(LOAD_ORDER);
+    // The pages that the running loads have already taken count twice.
+    long remainingBytes = freeBytes - sumCapacityBytes(loading);
+    for (LiveRows store : waiting) {
+      remainingBytes -= PagedBuffer.computeCapacity(store.getBase().getSizeBytes());
+      if (remainingBytes < 0 || loading.size() >= MAX_RECOVERY_LOAD_COUNT) {
+        break;
+      }
+      store.startImageLoad();
+      loading.add(store);
+    }
+    return loading.stream().anyMatch(LiveRows::isRecovering);
+  }
+
   /** Loads the candidates that fit in {@code freeBytes}, and returns whether any does. */
   boolean tryLoadBases(List<LiveRows> candidates, long freeBytes) {
     loadQueue.clear();
@@ -68,20 +101,26 @@ final class ResidentBases {
     return isLoading;
   }
 
-  /** Loads an active base, if far less read ones are resident and can make up {@code freeBytes}. */
-  void displaceBases(LiveRows candidate, long freeBytes) {
+  /**
+   * Loads a base, if far less read ones of the same priority are resident and can make up {@code
+   * freeBytes}. Returns whether it does.
+   */
+  boolean tryDisplaceBases(LiveRows candidate, long freeBytes) {
     double minBytesPerRead = DISPLACEMENT_RATIO * candidate.computeBaseBytesPerRead();
-    List<LiveRows> displaceable = listResident(true);
+    List<LiveRows> displaceable = listResident(candidate.isActive());
     displaceable.removeIf(store -> store.computeBaseBytesPerRead() <= minBytesPerRead);
     long missingBytes = PagedBuffer.computeCapacity(candidate.getBase().getSizeBytes()) - freeBytes;
-    if (!displaceable.isEmpty() && sumImageBytes(displaceable) >= missingBytes) {
-      evictBases(true, missingBytes);
-      candidate.startImageLoad();
+    if (displaceable.isEmpty() || sumImageBytes(displaceable) < missingBytes) {
+      return false;
     }
+    evictBases(candidate.isActive(), missingBytes);
+    candidate.startImageLoad();
+    return true;
   }
 
   void startNextLoad() {
-    loadQueue.removeIf(store -> store.isMerging() || store.getBase().isResident());
+    loadQueue.removeIf(
+        store -> store.isMerging() || store.isLoadingImage() || store.getBase().isResident());
     if (!loadQueue.isEmpty()) {
       loadQueue.remove().startImageLoad();
     }

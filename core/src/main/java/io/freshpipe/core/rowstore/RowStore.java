@@ -23,6 +23,14 @@ public interface RowStore {
   /** Returns the highest eviction time so far, or {@link Long#MIN_VALUE}. */
   long getEvictionTime();
 
+  /**
+   * Returns a bit for each rank among a partition's replicas at which the shard would read many of
+   * this program's rows from disk.
+   */
+  default int getColdRankMask() {
+    return 0;
+  }
+
   /** Returns the lowest log offset at which rows can be opened. */
   long getMinOffset();
 

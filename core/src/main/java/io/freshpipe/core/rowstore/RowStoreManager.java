@@ -119,7 +119,7 @@ public final class RowStoreManager {
     return store;
   }
 
-  /** Postpones new image loads and preloads, which would take CPU time from a recovery. */
+  /** Postpones preloads, and the loads of bases that no read waits for, during a recovery. */
   public void setWarmingPostponed(boolean isPostponed) {
     isWarmingPostponed = isPostponed;
   }
@@ -141,7 +141,7 @@ public final class RowStoreManager {
     }
     evictHeapRows();
     evictToLimit();
-    if (isPlanningDue && !isWarmingPostponed) {
+    if (isPlanningDue && !startRecoveryLoads() && !isWarmingPostponed) {
       boolean canVisitAllStores = fullPassCredit >= stores.size();
       fullPassCredit = canVisitAllStores ? 0 : fullPassCredit;
       planImageLoads(canVisitAllStores);
@@ -261,7 +261,18 @@ public final class RowStoreManager {
   }
 
   void startNextImageLoad() {
-    residentBases.startNextLoad();
+    // With more stores, only housekeeping can afford to visit them.
+    if (plannedStores.size() > STORES_PER_HOUSEKEEPING || !startRecoveryLoads()) {
+      residentBases.startNextLoad();
+    }
+  }
+
+  private boolean startRecoveryLoads() {
+    return residentBases.startRecoveryLoads(plannedStores, computeLoadableBytes(), getNowNanos());
+  }
+
+  private long computeLoadableBytes() {
+    return (long) (memory.getLimitBytes() * LOAD_FRACTION) - memory.getUsedBytes();
   }
 
   /** Provides huge pages for chains and cached rows, whose faults the event loop cannot afford. */
@@ -337,7 +348,7 @@ public final class RowStoreManager {
     }
     LiveRows first = candidates.getFirst();
     long limitBytes = memory.getLimitBytes();
-    long freeBytes = (long) (limitBytes * LOAD_FRACTION) - memory.getUsedBytes();
+    long freeBytes = computeLoadableBytes();
     if (!canVisitAllStores || ResidentBases.sumCapacityBytes(candidates) <= freeBytes) {
       residentBases.tryLoadBases(candidates, freeBytes);
       return;
@@ -349,11 +360,14 @@ public final class RowStoreManager {
       return;
     }
 
-    stores.forEach(LiveRows::stopWaitingForImage);
-    if (first.isActive()) {
-      long bytesToEviction =
-          (long) (limitBytes * EVICTION_FRACTION) - sumBytes(LiveRows::getMemoryBytes);
-      residentBases.displaceBases(first, Math.min(bytesToEviction, memory.getFreeImageBytes()));
+    long usedBytes = first.isActive() ? sumBytes(LiveRows::getMemoryBytes) : memory.getUsedBytes();
+    long bytesToEviction = (long) (limitBytes * EVICTION_FRACTION) - usedBytes;
+    boolean isDisplacing =
+        residentBases.tryDisplaceBases(
+            first, Math.min(bytesToEviction, memory.getFreeImageBytes()));
+    // A version becomes READY only once the bases that deserve the memory have it.
+    if (first.isActive() || !isDisplacing) {
+      stores.forEach(LiveRows::stopWaitingForImage);
     }
   }
 

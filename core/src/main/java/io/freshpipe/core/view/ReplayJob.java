@@ -4,6 +4,7 @@ import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.message.ColdRanks;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +37,7 @@ final class ReplayJob {
   private boolean isRepairing;
   private long recoveryDeadlineNanos = Long.MAX_VALUE;
   private int attachedCount;
+  private int coldRankMask;
   private Runnable detachmentListener = () -> {};
   private int activeBuildCount;
   private int locatingCount;
@@ -244,6 +246,15 @@ final class ReplayJob {
     if (delta < 0) {
       detachmentListener.run();
     }
+  }
+
+  /** Returns the {@link ColdRanks} of the shard's replicas, as of the last sample. */
+  int getColdRankMask() {
+    return coldRankMask;
+  }
+
+  void setColdRankMask(int coldRankMask) {
+    this.coldRankMask = coldRankMask;
   }
 
   void setDetachmentListener(Runnable listener) {

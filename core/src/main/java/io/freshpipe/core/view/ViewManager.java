@@ -12,6 +12,7 @@ import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureGroup;
 import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.message.ColdRanks;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -46,7 +47,7 @@ public final class ViewManager {
   private final int maxBuildCount;
   private final Map<Integer, PartitionStages> partitions = new LinkedHashMap<>();
   private final Map<Integer, LocalView> views = new TreeMap<>();
-  // Has every view that a partition lacks. Housekeeping removes the others.
+  // Has every view that a partition lacks, or has yet to warm. Housekeeping removes the others.
   private final Map<Integer, LocalView> unattachedViews = new TreeMap<>();
   private List<LocalView> inactiveViews = List.of();
   // By partition. Freeing all rows of a version in one step would take tens of milliseconds.
@@ -72,6 +73,14 @@ public final class ViewManager {
 
     boolean isWarm() {
       return replicas.values().stream().allMatch(ViewReplica::isWarm);
+    }
+
+    void sampleColdRanks() {
+      ColdRanks ranks = new ColdRanks();
+      replicas
+          .values()
+          .forEach(replica -> ranks.addReplica(replica.getReplicaRank(), replica.isResident()));
+      job.setColdRankMask(ranks.computeMask());
     }
 
     boolean hasFoldsLeft() {
@@ -184,7 +193,7 @@ public final class ViewManager {
   public void runHousekeeping(boolean hasSlack) {
     boolean hasActiveRecovery =
         views.values().stream().anyMatch(view -> view.job().isActive() && view.isRecovering());
-    unattachedViews.values().removeIf(LocalView::isAttached);
+    unattachedViews.values().removeIf(view -> view.isAttached() && view.isWarm());
     meanAllowedWorkers +=
         (host.getScheduler().getAllowedWorkers() - meanAllowedWorkers) * ALLOWANCE_SMOOTHING;
     deleteNextObsoleteBases();
@@ -200,6 +209,9 @@ public final class ViewManager {
         view.job().setRepairing(view.job().isRepairing() && !view.isWarm());
       }
       boolean hasTurn = (housekeepingCount + view.job().getViewId()) % turnCount == 0;
+      if (hasTurn) {
+        view.sampleColdRanks();
+      }
       if (hasTurn || !view.builds().isFinished()) {
         steps.execute(() -> view.builds().runHousekeeping(host.getNowNanos()));
       }
@@ -267,6 +279,19 @@ public final class ViewManager {
     return views.values().stream()
         .filter(view -> view.job().isActive() && view.job().isRequired())
         .allMatch(view -> getReplica(view, partition).isCaughtUp());
+  }
+
+  /** Returns whether a partition has yet to build or load the rows of an active group. */
+  public boolean hasColdActiveRows(int partition) {
+    for (LocalView view : unattachedViews.values()) {
+      ReplayJob job = view.job();
+      if (job.isActive()
+          && (job.isRequired() || job.isRepairing())
+          && !getReplica(view, partition).isWarm()) {
+        return !host.hasIndexNodes();
+      }
+    }
+    return false;
   }
 
   /** Returns a partition's inactive {@code READY} groups that cannot give fresh answers. */

@@ -7,6 +7,7 @@ import io.freshpipe.core.rowstore.RowBase;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.message.ColdRanks;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -124,6 +125,16 @@ final class ViewReplica implements LiveRows.Owner {
   }
 
   @Override
+  public int getReplicaRank() {
+    return Math.clamp(host.findReplicaRank(stages.partition()), 0, ColdRanks.RANK_COUNT - 1);
+  }
+
+  @Override
+  public int getColdRankMask() {
+    return job.getColdRankMask();
+  }
+
+  @Override
   public long getMinReadOffset() {
     return stages.index().getMinReadOffset();
   }
@@ -141,6 +152,10 @@ final class ViewReplica implements LiveRows.Owner {
 
   boolean isAttached() {
     return state instanceof Live;
+  }
+
+  boolean isResident() {
+    return state instanceof Live live && live.rows().getBase().isResident();
   }
 
   boolean isWarm() {

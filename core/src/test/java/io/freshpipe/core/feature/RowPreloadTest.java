@@ -42,8 +42,8 @@ class RowPreloadTest {
       view.applyEvents(NOW, createLive("large", NOW, 1, LARGE_VALUE), createLive("small", NOW, 2));
       for (List<WorkClass> order :
           List.of(
-              List.of(WorkClass.REPAIR, WorkClass.SEALING),
-              List.of(WorkClass.SEALING, WorkClass.REPAIR))) {
+              List.of(WorkClass.RECOVERY, WorkClass.SEALING),
+              List.of(WorkClass.SEALING, WorkClass.RECOVERY))) {
         view.rows.restartFromDisk();
         view.rows.manager.runHousekeeping();
         for (WorkClass workClass : order) {
@@ -64,6 +64,8 @@ class RowPreloadTest {
     try (TestView view = createView(1 << 30, 1 << 30)) {
       applyEvents(view, "k", 1);
       view.rows.restartFromDisk();
+      view.rows.runHousekeeping(1);
+      view.rows.evictImage();
       view.readFeatures("k", NOW);
       view.rows.manager.runHousekeeping();
       view.rows.runTasks(WorkClass.SEALING);
@@ -125,10 +127,10 @@ class RowPreloadTest {
     try (TestView view = createView(1 << 30, 1 << 30)) {
       applyEvents(view, "k", 1);
       view.rows.restartFromDisk();
-      view.rows.manager.setWarmingPostponed(true);
-      view.rows.runHousekeeping(TimeUnit.SECONDS.toNanos(19));
+      view.rows.manager.runHousekeeping();
+      view.rows.advanceTime(TimeUnit.SECONDS.toNanos(19));
       assertThat(view.rows.getStore().isWarm()).isFalse();
-      view.rows.runHousekeeping(TimeUnit.SECONDS.toNanos(2));
+      view.rows.advanceTime(TimeUnit.SECONDS.toNanos(2));
 
       assertThat(view.rows.getBase().isResident()).isFalse();
       assertThat(view.rows.getStore().isWarm()).isTrue();

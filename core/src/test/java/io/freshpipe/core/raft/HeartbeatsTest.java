@@ -63,6 +63,24 @@ class HeartbeatsTest {
   }
 
   @Test
+  void loadedNodeIsColdOnlyBesideWarmPeersAndUntilItHasOnceBeenWarm() {
+    first.setWarmingUp(true);
+    assertThat(checkFirstIsCold()).isFalse();
+
+    first.setPacing(MILLISECOND, 0.8);
+    assertThat(checkFirstIsCold()).isTrue();
+    assertThat(second.getLink(1).getStableSinceNanos()).isGreaterThan(nowNanos - 10 * MILLISECOND);
+
+    second.setWarmingUp(true);
+    assertThat(checkFirstIsCold()).isFalse();
+
+    second.setWarmingUp(false);
+    first.setWarmingUp(false);
+    first.setWarmingUp(true);
+    assertThat(checkFirstIsCold()).isFalse();
+  }
+
+  @Test
   void heartbeatOfTheFourthReleaseSetsNoLimit() {
     Heartbeat heartbeat = Heartbeat.readFrom(new ByteReader(new byte[] {1, 0, 5, 2, 0, 1, 0, 0}));
 
@@ -70,6 +88,13 @@ class HeartbeatsTest {
 
     assertThat(first.getLink(2).computeSpareLeadershipCount(nowNanos)).isPositive();
     assertThat(first.getMaxPeerIntervalNanos(nowNanos)).isZero();
+  }
+
+  private boolean checkFirstIsCold() {
+    exchangeHeartbeats(20, 1);
+    first.onTick(nowNanos, 0);
+    exchangeHeartbeats(0, 1);
+    return first.isColderThanPeers();
   }
 
   private int fetchSpareCount() {

@@ -166,6 +166,7 @@ public final class TestRows implements LiveRows.Owner, NodeClock, AutoCloseable 
   public void runHousekeeping(long elapsedNanos) {
     nowNanos += elapsedNanos;
     manager.runHousekeeping();
+    runTasks(WorkClass.RECOVERY);
     runTasks(WorkClass.SEALING);
     runTasks(WorkClass.REPAIR);
     for (long waitNanos = 0; waitNanos < IDLE_WAIT_NANOS; ) {
@@ -181,6 +182,15 @@ public final class TestRows implements LiveRows.Owner, NodeClock, AutoCloseable 
       nowNanos++;
     }
     return sliceCount;
+  }
+
+  /** Runs no task. */
+  public void advanceTime(long elapsedNanos) {
+    nowNanos += elapsedNanos;
+  }
+
+  public void evictImage() {
+    getBase().evictImage();
   }
 
   public static <T> T runTask(SlicedTask<T> task) {

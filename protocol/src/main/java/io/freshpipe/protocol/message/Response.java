@@ -127,6 +127,7 @@ public sealed interface Response {
    * @param group the parts of the key that the node took from the read's event
    * @param loadPercent the recent share of time in which the answering shard's event loop was not
    *     asleep, from 0 to 100, or {@link #UNKNOWN_LOAD}
+   * @param coldRankMask the {@link ColdRanks} of that shard, for this version
    */
   record Context(
       long requestId,
@@ -142,7 +143,8 @@ public sealed interface Response {
       ClockBaselines clockBaselines,
       HistoryId historyId,
       List<Object> group,
-      int loadPercent)
+      int loadPercent,
+      int coldRankMask)
       implements Response {
     /** The bound of an answer whose age the node cannot prove: 50 years. */
     public static final long UNPROVEN_BOUND_NANOS = ClockSum.UNKNOWN_NANOS;
@@ -176,7 +178,8 @@ public sealed interface Response {
           clockBaselines,
           historyId,
           group,
-          UNKNOWN_LOAD);
+          UNKNOWN_LOAD,
+          ColdRanks.NONE);
     }
 
     /** Creates an answer without a fingerprint. */

@@ -85,6 +85,7 @@ public final class WireCodec {
   private static final int READ_TIMEOUT_TAG = 6;
   private static final int CONTEXT_GROUP_TAG = 3;
   private static final int CONTEXT_LOAD_TAG = 4;
+  private static final int CONTEXT_COLD_RANKS_TAG = 5;
   private static final int FAILURE_LOAD_TAG = 2;
   private static final int ROUTING_UNCONFIRMED_TAG = 1;
   private static final int ROUTING_STREAM_EXTENSIONS_TAG = 2;
@@ -413,6 +414,9 @@ public final class WireCodec {
       writer.writeField(CONTEXT_GROUP_TAG, () -> ReadArguments.writeGroup(context.group(), writer));
     }
     writeLoad(CONTEXT_LOAD_TAG, context.loadPercent(), writer);
+    if (context.coldRankMask() != ColdRanks.NONE) {
+      writer.writeField(CONTEXT_COLD_RANKS_TAG, () -> writer.writeVarLong(context.coldRankMask()));
+    }
   }
 
   private static void writeLoad(int tag, int loadPercent, ByteWriter writer) {
@@ -640,7 +644,8 @@ public final class WireCodec {
             : ClockBaselines.NONE,
         historyId,
         reader.seekField(CONTEXT_GROUP_TAG) ? ReadArguments.readGroup(reader) : List.of(),
-        readLoad(CONTEXT_LOAD_TAG, reader));
+        readLoad(CONTEXT_LOAD_TAG, reader),
+        reader.seekField(CONTEXT_COLD_RANKS_TAG) ? reader.readVarInt() : ColdRanks.NONE);
   }
 
   private static Response readFailure(long requestId, ByteReader reader) {

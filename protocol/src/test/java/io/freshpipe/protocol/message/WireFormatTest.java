@@ -32,7 +32,7 @@ class WireFormatTest {
   }
 
   @Test
-  void loadIsOptionalFieldFourOfAnAnswer() {
+  void loadAndColdRanksAreOptionalFieldsFourAndFiveOfAnAnswer() {
     assertEncoding(
         new Response.Context(
             1,
@@ -48,8 +48,9 @@ class WireFormatTest {
             ClockBaselines.NONE,
             HISTORY_ID,
             List.of(),
-            80),
-        "174301030900000000000000020304050600000107040150");
+            80,
+            6),
+        "1a4301030900000000000000020304050600000107040150050106");
   }
 
   @Test

@@ -1,0 +1,25 @@
+# Writes stalled after one crash
+
+## Problem
+
+In both runs at full size and full load, writes took over 20 s from 10 to 20 s after one node's crash, and 13 failed. Twelve faster machines showed nothing of it, even at 1.5 times the load.
+
+## Cause
+
+With three voters, a saturated node is harmless to writes: it yields its leaderships, and the other two commit. After a crash, it is one of two voters in some partitions, and has more reads.
+Its loop then polled 100 clients' sockets, which takes milliseconds, before each slice of 1 ms for the peers' frames. Their queue grew without limit.
+A producer has one batch in flight for each partition, so a write waited for that queue twice, and a late event up to four times.
+
+This rests on one machine, and on reading the code; the runs at full size recorded too little to confirm it. Three nodes of 0.4.0 had 80 decision clients and 20 producers.
+Node 1 had one CPU, of which a real-time process took 55%. Its slowest write took 1.8 s before node 3 was killed, and 3.5 to 10 s in every 5 s afterwards.
+
+## Change
+
+Beyond 50 ms of lateness, a slice grows by a sixteenth of the excess, up to 25 ms more. In `NodeLoopTest`, with polls of 5 ms and frames that need half of the loop, the queue then stays under 200 ms.
+
+## Wrong guesses
+
+| guess | finding |
+| --- | --- |
+| The metadata change that marks the node `DOWN` holds acknowledgments back. | It does, but only until a neighbor has sent the delta. The stall also needs load. |
+| Write relays | Clients use them from 150 nodes on. |
