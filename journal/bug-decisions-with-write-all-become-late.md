@@ -1,4 +1,4 @@
-# Past capacity, all decisions with `write` become late (open)
+# Past capacity, all decisions with `write` become late
 
 **Found by** a review. A test of the event loop on a manual clock reproduces it; it was not measured on a cluster.
 
@@ -17,4 +17,6 @@ a second, costlier attempt. It would also move little work on a real node, where
 | Refuse the reads of high ranks on a late loop. | They were [29% of a shard's time](urgent-flushes.md), so their writes would still make it late. A short stall would refuse decisions at any load. |
 | Admit whole decisions by rank. | It removes the cause. But a write batches decisions of all ranks, so it needs another protocol, and measurements on idle machines. |
 
-**Test.** `DecisionOverloadTest#someDecisionsWithWriteStayInTime` is expected to fail, and the attempt failed `noWriteOvertakesTheReadOfItsPosition`.
+**Fix.** The last two designs together: see [decisions past capacity](decision-overload.md).
+
+**Test.** `ReadAdmissionTest`. The attempt failed `DecisionOverloadTest#noWriteOvertakesTheReadOfItsPosition`.

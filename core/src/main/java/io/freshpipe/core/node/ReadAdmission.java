@@ -2,6 +2,7 @@ package io.freshpipe.core.node;
 
 import io.freshpipe.protocol.message.Request.Read;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Sheds the reads that an overloaded shard could not answer in time, before any work on them. See
@@ -28,6 +29,7 @@ final class ReadAdmission {
   /** The client's default, for a read that names none. */
   private static final int DEFAULT_TIMEOUT_MILLIS = 1000;
 
+  private final AtomicLong throttledCount = new AtomicLong();
   private long delayNanos;
   private long sampledNanos;
   private long overloadStartNanos;
@@ -38,6 +40,11 @@ final class ReadAdmission {
     return read.timeoutMillis() == Read.NO_TIMEOUT
         ? Long.MAX_VALUE
         : arrivalNanos + TimeUnit.MILLISECONDS.toNanos(read.timeoutMillis());
+  }
+
+  /** Counts the reads that were shed or had expired. Any thread may read it. */
+  AtomicLong getThrottledCount() {
+    return throttledCount;
   }
 
   /** Records that a write has left the event loop's queue after {@code newDelayNanos}. */

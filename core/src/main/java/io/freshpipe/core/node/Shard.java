@@ -184,6 +184,11 @@ public final class Shard {
     };
   }
 
+  /** Returns how many reads were shed or had expired. Any thread may call this. */
+  public long getThrottledReadCount() {
+    return context.getReadAdmission().getThrottledCount().get();
+  }
+
   /** Like {@link #onClientRequest}, after {@code queuedNanos} in the event loop's queue. */
   public void onQueuedRequest(Request request, Consumer<Response> reply, long queuedNanos) {
     if (request instanceof Request.Write) {

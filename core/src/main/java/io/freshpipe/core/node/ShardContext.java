@@ -397,6 +397,9 @@ final class ShardContext implements PartitionHost, ServingHost {
 
   /** Returns the failure of a read, which has the loop's load. */
   Response createReadFailure(Request.Read read, ErrorCode code, int leaderId, String message) {
+    if (code == ErrorCode.THROTTLED) {
+      readAdmission.getThrottledCount().incrementAndGet();
+    }
     return new Response.Failure(
         read.requestId(), code, leaderId, getMetadataVersion(), message, getLoadPercent());
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.node.Shard;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.ReadArguments;
@@ -136,6 +137,8 @@ class ReadAdmissionTest {
 
     assertThat(((Response.Failure) expired.response).code()).isEqualTo(ErrorCode.THROTTLED);
     assertThat(unexpired.isAnswered()).isTrue();
+    assertThat(leader.getNode().getShards().stream().mapToLong(Shard::getThrottledReadCount).sum())
+        .isOne();
   }
 
   @Test

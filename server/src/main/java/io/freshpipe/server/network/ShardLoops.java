@@ -88,6 +88,14 @@ public final class ShardLoops {
             counter ->
                 counter.call((double) loops.stream().mapToLong(NodeLoop::getShedReadCount).sum()))
         .register(registry);
+    CounterWithCallback.builder()
+        .name("freshpipe_throttled_reads_total")
+        .help("Reads that were refused without an evaluation, past their timeout or the capacity.")
+        .callback(
+            counter ->
+                counter.call(
+                    (double) shards.stream().mapToLong(Shard::getThrottledReadCount).sum()))
+        .register(registry);
     registerShardGauge(
         registry,
         "freshpipe_loop_load",

@@ -13,7 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Reads take 1 ms of a manual clock each, and arrive at twice the rate that a loop can serve. */
 class DecisionOverloadTest {
@@ -28,6 +29,8 @@ class DecisionOverloadTest {
       new RequestDispatcher(
           channel.eventLoop(), List.of(loop), _ -> 0, _ -> (request, _) -> serveRequest(request));
   private final List<Long> delays = new ArrayList<>();
+  private final List<Long> queueDelays = new ArrayList<>();
+  private final List<Long> reportedDelays = new ArrayList<>();
   private Position position = Position.CURRENT;
   private final List<Long> sendTimes = new ArrayList<>();
   private final List<Long> writtenIds = new ArrayList<>();
@@ -40,14 +43,16 @@ class DecisionOverloadTest {
     assertThat(countTimelyReads()).isGreaterThan(SERVED_READ_COUNT / 4);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A read at a position waits with its write, in the order of arrival",
-      withExceptions = AssertionError.class)
-  void someDecisionsWithWriteStayInTime() {
-    runOverload(Position.BEFORE_NEXT_WRITE);
+  /** The shard sheds positions and drops expired reads by that delay. */
+  @ParameterizedTest
+  @EnumSource(names = {"CURRENT", "BEFORE_NEXT_WRITE"})
+  void loopReportsEachReadsQueueDelay(Position readPosition) {
+    runOverload(readPosition);
 
-    assertThat(countTimelyReads()).isGreaterThan(SERVED_READ_COUNT / 4);
+    // The dispatcher's own hop is not in the reported delay.
+    assertThat(reportedDelays)
+        .zipSatisfy(queueDelays, (reported, actual) -> assertThat(reported).isBetween(0L, actual));
+    assertThat(reportedDelays).anyMatch(delayNanos -> delayNanos > TIMELY_NANOS / 2);
   }
 
   @Test
@@ -98,6 +103,8 @@ class DecisionOverloadTest {
       return;
     }
     overtakenReadCount += writtenIds.contains(request.requestId()) ? 1 : 0;
+    queueDelays.add(clock.getMonotonicNanos() - sendTimes.get((int) request.requestId()));
+    reportedDelays.add(loop.getQueueDelayNanos());
     clock.nowNanos += TimeUnit.MILLISECONDS.toNanos(1);
     delays.add(clock.getMonotonicNanos() - sendTimes.get((int) request.requestId()));
     if (delays.size() < SERVED_READ_COUNT) {
