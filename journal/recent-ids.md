@@ -18,6 +18,7 @@ Ids expire in the order of their arrival, so `IdSlots` appends 28 bytes to a chu
 A new leader has a worker build the index. Its writes wait for that, and after 300 ms the event loop finishes it.
 
 - A follower's worker takes only committed entries, since removing a discarded id would need the index.
+- A follower's memory limit counts the index that it does not have. The first version did not: a leader at its limit passed the leadership to a follower that seemed to have room, which then exceeded the limit too.
 - A slot has 44 bits of event time. That deleted the two encodings of a slot, and the guess of a late event's high bits.
 - A write is hashed once, after its validation, while its bytes are in the cache. With many producers a write has one or two records, so the index is prefetched across the writes of a round.
 - The checks of the replica, such as its memory limits, run once for a round's writes instead of twice for each.

@@ -28,7 +28,8 @@ A copy also needs the follower's own erasure id and partition count in its summa
 | No offer | Seals at 1.5 times the size, or after about 105 s. It merges after 10 minutes. |
 | An offer that starts at another offset, as after an election | Encodes the records up to the offer's end, so the next one fits. |
 | A copy that fails, or takes 2 s | The same. |
-| Memory pressure, an erasure, or a peer's request | Seals at once, as before. |
+| Unsealed entries take a third of their heap share | Waits until they take half, since its leaders seal early too. |
+| An erasure, or a peer's request | Seals at once, as before. |
 | Under 4,096 records | Seals by its own limits. A connection and a TLS handshake would cost more. |
 
 A copy is abandoned, not cancelled. A cancelled task can have published its file, which nothing would delete, and which could keep an erased key.

@@ -28,6 +28,9 @@ final class IdIndex {
   private static final double MIN_RESIZED_LOAD = 0.47;
   private static final double RESIZED_LOAD_STEP = 0.13 / SHARD_COUNT;
 
+  /** An entry at a load of one half. A new index has a higher mean load. */
+  private static final long RESERVED_BYTES_PER_SLOT = 2 * Long.BYTES;
+
   /** Below this mean load, {@link #shrinkNextShard} frees memory. */
   private static final double SHRINK_LOAD = 0.4;
 
@@ -57,6 +60,11 @@ final class IdIndex {
 
   long getMemoryBytes() {
     return totalCapacity * Long.BYTES;
+  }
+
+  /** Returns the memory that the index has, or that it would take for all slots if that is more. */
+  long getReservedBytes() {
+    return Math.max(getMemoryBytes(), slots.getSlotCount() * RESERVED_BYTES_PER_SLOT);
   }
 
   /** Returns the number of slots that the next search must first add. */

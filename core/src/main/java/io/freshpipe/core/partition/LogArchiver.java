@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
  * Moves a partition's committed entries from memory into sealed history, and then compacts the log.
  *
  * <p>A follower copies its leader's seals through {@link SegmentSharing}. Its own limits are then
- * half as high again, so it seals by itself only if no offer arrives. It never waits for one under
- * memory pressure, or if a peer or an erasure needs the seal.
+ * half as high again, so it seals by itself only if no offer arrives. It never waits for one if a
+ * peer or an erasure needs the seal.
  */
 final class LogArchiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogArchiver.class);
@@ -88,13 +88,14 @@ final class LogArchiver {
     }
     SegmentSharing sharing = log.getHistory().getSharing();
     sharing.setRole(selectRole());
+    boolean expectsOffer = sharing.expectsOffer(committedMark.getOffset() - sealedMark.getOffset());
     boolean isFull =
-        sharing.expectsOffer(committedMark.getOffset() - sealedMark.getOffset())
+        expectsOffer
             ? unsealedBytes >= tuning.sealBytes() * 3 / 2 || nowNanos >= offerDeadlineNanos
             : unsealedBytes >= tuning.sealBytes() - firstSealDiscountBytes
                 || nowNanos >= sealDeadlineNanos;
     boolean isUrgent =
-        host.getLimits().isEarlySealDue(unsealedBytes)
+        host.getLimits().isEarlySealDue(unsealedBytes, expectsOffer)
             || (sealedMark.getOffset() < requestedOffset
                 && requestedOffset <= committedMark.getOffset())
             || log.getWalPurger().isSealDue();
@@ -170,7 +171,7 @@ final class LogArchiver {
         && !log.getHistory().getSharing().hasOffers()
         && sealedMark.index() <= group.getSnapshot().index()
         && !host.getLimits()
-            .isEarlySealDue(group.getBytesBetween(sealedMark.index(), group.getLastIndex()));
+            .isEarlySealDue(group.getBytesBetween(sealedMark.index(), group.getLastIndex()), false);
   }
 
   /** Stops waiting for the seal in progress, if any. */
@@ -209,7 +210,7 @@ final class LogArchiver {
     }
     boolean isAligned = source.offer().firstOffset() == sealedMark.getOffset() + 1;
     // Early seals would undo the alignment, and each attempt would add a small segment.
-    uncopiedMark = isAligned || !host.getLimits().needsEarlySeals() ? mark : null;
+    uncopiedMark = isAligned || !host.getLimits().needsEarlySeals(true) ? mark : null;
     if (isAligned
         && sharing.tryCopySeal(
             source,

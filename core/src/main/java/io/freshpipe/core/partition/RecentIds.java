@@ -391,6 +391,14 @@ final class RecentIds {
         + backfillIndex.getMemoryBytes();
   }
 
+  /** Like {@link #getMemoryBytes}, but with the indexes that an election would add. */
+  long getReservedBytes() {
+    return liveSlots.getMemoryBytes()
+        + liveIndex.getReservedBytes()
+        + backfillSlots.getMemoryBytes()
+        + backfillIndex.getReservedBytes();
+  }
+
   private @Nullable StoredCopy findCopySince(
       long minLogAppendTime, long eventTime, boolean isLive, long nowMillis) {
     minCopyLogAppendTime = minLogAppendTime;

@@ -53,6 +53,7 @@ final class RecentIdsMaintainer {
   private @Nullable IdLoadTask insertTask;
   private long insertStartNanos;
   private final List<RecordBatch> pendingBatches = new ArrayList<>();
+  private long pendingSinceNanos;
   private int pendingRecordCount;
   private long pendingBytes;
   // The log append times of the records that the node's RecentIdPacer has not counted.
@@ -93,7 +94,7 @@ final class RecentIdsMaintainer {
 
   long getMemoryBytes() {
     RecentIds ids = table == null ? loadingTable : table;
-    return ids == null ? 0 : ids.getMemoryBytes();
+    return ids == null ? 0 : ids.getReservedBytes();
   }
 
   /** Returns the offset after which a load needs history. */
@@ -104,6 +105,9 @@ final class RecentIdsMaintainer {
   void addBatch(RecordBatch batch) {
     if (table == null) {
       return;
+    }
+    if (pendingBatches.isEmpty()) {
+      pendingSinceNanos = host.getNowNanos();
     }
     pendingBatches.add(batch);
     pendingRecordCount += batch.recordCount();
@@ -196,8 +200,7 @@ final class RecentIdsMaintainer {
 
   /** Evicts from the loaded table, and frees a follower's indexes. */
   void evictIds(RecentIds.EvictionLimit limit, long nowNanos) {
-    boolean isOverdue = nowNanos - insertStartNanos >= MAX_DELAY_NANOS;
-    if (insertTask != null && !isOverdue) {
+    if (insertTask != null && nowNanos - insertStartNanos < MAX_DELAY_NANOS) {
       return;
     }
     finishInsertTask();
@@ -206,7 +209,7 @@ final class RecentIdsMaintainer {
       ids.dropIndexes();
     }
     ids.evictIds(limit);
-    if (isOverdue) {
+    if (nowNanos - Math.max(pendingSinceNanos, insertStartNanos) >= MAX_DELAY_NANOS) {
       startCommittedInsert(ids);
     }
   }

@@ -112,13 +112,18 @@ public final class ResourceLimits {
   }
 
   /** Returns whether memory pressure requires a log with this much unsealed data to seal now. */
-  boolean isEarlySealDue(long unsealedBytes) {
-    return needsEarlySeals() && unsealedBytes * weight.getNodePartitionCount() >= getTailBytes();
+  boolean isEarlySealDue(long unsealedBytes, boolean expectsOffer) {
+    return needsEarlySeals(expectsOffer)
+        && unsealedBytes * weight.getNodePartitionCount() >= getTailBytes();
   }
 
-  boolean needsEarlySeals() {
+  /**
+   * A follower that {@code expectsOffer} has a higher limit, since its leader's node usually has
+   * the same pressure, and seals for it.
+   */
+  boolean needsEarlySeals(boolean expectsOffer) {
     // The ids of a backfill can be released only once their records are sealed.
-    return getTailBytes() > tailLimitBytes / 3 || recentIdAccount.isRecalled();
+    return getTailBytes() > tailLimitBytes / (expectsOffer ? 2 : 3) || recentIdAccount.isRecalled();
   }
 
   /**

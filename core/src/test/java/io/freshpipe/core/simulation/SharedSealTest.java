@@ -28,9 +28,12 @@ class SharedSealTest {
   private int eventCount;
 
   private void startCluster(int featureLevel) {
-    LogTuning tuning = new LogTuning(32 << 10, SEAL_AGE_NANOS, 1000);
+    startCluster(featureLevel, new LogTuning(32 << 10, SEAL_AGE_NANOS, 1000), 1L << 30);
+  }
+
+  private void startCluster(int featureLevel, LogTuning tuning, long heapBytes) {
     var shape =
-        new SimulatedCluster.Shape(3, 0, 1, MILLISECOND, 1L << 30, 1L << 30, 3_600_000, tuning);
+        new SimulatedCluster.Shape(3, 0, 1, MILLISECOND, 1L << 30, heapBytes, 3_600_000, tuning);
     test =
         new DirectedCluster(
             SimulatedCluster.createAtFeatureLevel(new SplittableRandom(1), shape, featureLevel));
@@ -73,6 +76,21 @@ class SharedSealTest {
     test.timeline.runFor(2 * SECOND);
     assertThat(test.readKey(test.connectClient(), new KeyRead("cards", "c")).features().getValues())
         .containsEntry("total", (long) eventCount);
+  }
+
+  @Test
+  void followersCopyTheSealsThatMemoryPressureStarts() {
+    startCluster(FeatureLevels.FIFTH, new LogTuning(1 << 20, 1000 * SECOND, 1000), 5 << 20);
+
+    for (int i = 0; i < 200; i++) {
+      writeBatch();
+      test.timeline.runFor(100 * MILLISECOND);
+    }
+    test.timeline.runFor(5 * SECOND);
+
+    assertThat(listOffsets(leader)).hasSizeGreaterThan(1);
+    assertEqualSegments();
+    assertThat(leader.getDisk().getFiles().getReadBytes()).isGreaterThan(sumSegmentBytes() * 2);
   }
 
   @Test
