@@ -141,10 +141,13 @@ public final class RowStoreManager {
     }
     evictHeapRows();
     evictToLimit();
-    if (isPlanningDue && !startRecoveryLoads() && !isWarmingPostponed) {
+    boolean hasRecoveryLoads = isPlanningDue && startRecoveryLoads();
+    if (isPlanningDue && !isWarmingPostponed) {
       boolean canVisitAllStores = fullPassCredit >= stores.size();
       fullPassCredit = canVisitAllStores ? 0 : fullPassCredit;
-      planImageLoads(canVisitAllStores);
+      if (!hasRecoveryLoads) {
+        planImageLoads(canVisitAllStores);
+      }
       planPreloads(canVisitAllStores);
     }
     refillPagePool();
