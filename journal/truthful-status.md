@@ -16,3 +16,11 @@ and mostly from watermark ages. The only alert on writes counted HTTP.
 | How does the page refresh? | It patches the existing elements. | Replacing them lost 6 of 30 clicks. Skipping a focused list kept a green 21 ms for a partition 4.4 s old. |
 
 A Java client that reaches no node is invisible to the cluster. Only a declared source shows that.
+
+## Refused reads
+
+An independent tester (a model) delayed a stage by 500 ms on all nodes. 80% of `latest` reads timed out, and the verdict was "Within budget", since no age reached 1 s.
+No threshold on ages can follow each caller's timeout, so nodes now count outcomes: the results of HTTP reads, and the responses of replicas for other clients. Clients hide one replica's refusals, so those count only above a third.
+
+The same test found three outdated figures. A partition named only its slowest replica. A blocked producer stayed listed for 10 s, and now leaves with its next acknowledgment.
+The event rate was that of the last whole 10 s. One second of samples was too noisy, so the window now shrinks only at a significant change.

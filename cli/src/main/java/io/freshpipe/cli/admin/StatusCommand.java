@@ -51,7 +51,8 @@ public final class StatusCommand implements Runnable {
                       + formatTopics(status.path("topics"))
                       + formatTables(status.path("tables"))
                       + formatRekeys(status.path("rekeys"))
-                      + formatErasures(status.path("erasures")),
+                      + formatErasures(status.path("erasures"))
+                      + formatJobs(status),
                   ViewProgress.formatTable(status.path("views"))));
     }
   }
@@ -217,6 +218,36 @@ public final class StatusCommand implements Runnable {
               .toList());
     }
     return rekeys.isEmpty() ? "" : "\n" + TextFormats.formatTable(rows);
+  }
+
+  private static String formatJobs(JsonNode status) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("JOB", "PROGRESS"));
+    JsonNode split = status.path("split");
+    if (split.isObject()) {
+      int partitionCount = split.path("partition_count").asInt();
+      rows.add(
+          List.of(
+              "split to " + partitionCount + " partitions",
+              "%s, %d of %d new partitions%s"
+                  .formatted(
+                      split.path("phase").asString(),
+                      split.path("finished_count").asInt(),
+                      partitionCount / 2,
+                      split.hasNonNull("wait_reason")
+                          ? ": " + split.path("wait_reason").asString()
+                          : "")));
+    }
+    status
+        .path("scan_partitions")
+        .forEachEntry(
+            (job, partition) ->
+                rows.add(
+                    List.of(
+                        job,
+                        "at partition %d of %d"
+                            .formatted(partition.asInt() + 1, status.path("partitions").size()))));
+    return rows.size() == 1 ? "" : "\n" + TextFormats.formatTable(rows);
   }
 
   private static String formatErasures(JsonNode erasures) {

@@ -147,11 +147,13 @@ class DashboardDisplayIntegrationTest {
     editResponses(
         "v1/status",
         "body.rekeys = [{stream: 'payments', entity: 'shop', percent: 40}];"
-            + " body.split = {phase: 'COPYING', partition_count: 12, wait_reason: 'node 3 is down'}");
+            + " body.split = {phase: 'COPYING', partition_count: 12, finished_count: 2, wait_reason: 'node 3 is down'};"
+            + " body.scan_partitions = {'training set of payments with cards v1': 3}");
 
     waitForText("activity", "Erasures: 1");
     waitForText("activity", "New key shop of payments 40% copied");
-    waitForText("activity", "COPYING: node 3 is down");
+    waitForText("activity", "2 of 6 new partitions, COPYING: node 3 is down");
+    waitForText("activity", "training set of payments with cards v1 at partition 4 of 6");
     assertThat(fixture.runSuccessfully("status").output()).contains("ERASURE STATE");
   }
 
@@ -175,6 +177,31 @@ class DashboardDisplayIntegrationTest {
     assertThat(
             browser.executeScript("return document.querySelector('#views td').clientWidth > 100"))
         .isEqualTo(true);
+    String overlapCheck =
+        """
+        const boxes = [...document.querySelectorAll('#age-chart text')]
+          .filter((label) => label.textContent.includes(':')).map((label) => label.getBoundingClientRect());
+        return boxes.length > 1 && boxes.every((box, index) => index === 0 || box.right < boxes[index - 1].left);
+        """;
+    await().until(() -> Boolean.TRUE.equals(browser.executeScript(overlapCheck)));
+  }
+
+  @Test
+  void lookupKeepsDoublesAndTextOrderAndSendsRequestFields() {
+    editResponses(
+        "v1/context",
+        """
+        window.sentBody = options.body;
+        return new Response('{"results": [{"status": "STALE", "staleness_bound_ms": 1799600000000, "features": {"mean": 1000.0}}]}')
+        """);
+    browser.executeScript("document.getElementById('lookup-key').value = 'a\\u202Ebc'");
+    browser.findElement(By.id("lookup-request")).sendKeys("{\"id\": 9007199254740993}", Keys.ENTER);
+
+    waitForText("lookup-result", "mean 1000.0");
+    assertThat(browser.findElement(By.id("lookup-result")).getText())
+        .contains("a\\u202ebc", "STALE, of unknown age", "bound unknown");
+    assertThat(String.valueOf(browser.executeScript("return window.sentBody")))
+        .contains("\"request\":{\"id\":9007199254740993}");
   }
 
   @Test

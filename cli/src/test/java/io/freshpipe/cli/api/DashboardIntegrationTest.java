@@ -56,6 +56,7 @@ class DashboardIntegrationTest {
     waitForText("views", "cards", "READY");
     checkLookups();
     checkClickAndSelection();
+    checkRefusedReads();
     checkKeyboardAndSlowNode();
     assertThat(
             browser.executeAsyncScript(
@@ -97,6 +98,16 @@ class DashboardIntegrationTest {
               Files.readString(cluster.getSecrets().getTokenFile("read")).strip(), Keys.ENTER);
       waitForText("verdict", "Within budget");
       waitForText("next-step", "freshpipe apply");
+      browser.findElement(By.id("token-link")).click();
+      browser.findElement(By.id("token")).sendKeys(Keys.ESCAPE);
+      browser.findElement(By.id("token-link")).click();
+      String adminToken = Files.readString(cluster.getSecrets().getTokenFile("admin")).strip();
+      browser.findElement(By.id("token")).sendKeys(adminToken, Keys.ENTER);
+      await()
+          .until(
+              () ->
+                  adminToken.equals(
+                      browser.executeScript("return sessionStorage['freshpipe-token']")));
       browser.findElement(By.id("metrics-link")).click();
       waitForText("metrics-text", "freshpipe_replicas");
     } finally {
@@ -151,6 +162,30 @@ class DashboardIntegrationTest {
     new Actions(browser).release().perform();
     waitForText("stage-subject", "partition " + partition + ", selected");
     new Actions(browser).click().moveToLocation(0, 0).perform();
+  }
+
+  /** With a delay of 500 ms, {@code latest} reads time out while every age is within the budget. */
+  private void checkRefusedReads() throws Exception {
+    delayIndexes(500);
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> {
+              fixture.readCard(2, "c-1", "");
+              assertThat(getText("problems")).contains("of the HTTP reads were refused");
+            });
+    delayIndexes(3000);
+    waitForText("problems", "in the index of nodes 1, 2, 3; no replica is within it");
+    delayIndexes(0);
+    waitForText("verdict", "Within budget");
+  }
+
+  private void delayIndexes(int delayMillis) throws Exception {
+    String fault =
+        "{\"stage\":\"index\",\"delay_ms\":%d,\"duration_ms\":60000}".formatted(delayMillis);
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      assertThat(fixture.callRoute(nodeId, "POST", "/v1/faults", fault).status()).isEqualTo(200);
+    }
   }
 
   private void checkKeyboardAndSlowNode() throws Exception {

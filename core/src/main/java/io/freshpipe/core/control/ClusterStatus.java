@@ -156,6 +156,7 @@ public record ClusterStatus(
    * @param slowestNodeId the node of that replica, or {@link NodeAddress#NO_NODE}
    * @param slowestStage the stage that adds the most to that age
    * @param blockedReason why a replica does not serve reads or take writes
+   * @param staleNodeIds the nodes of the serving replicas whose bounds can exceed the budget
    */
   public record Partition(
       int id,
@@ -167,7 +168,8 @@ public record ClusterStatus(
       long watermarkAgeMillis,
       int slowestNodeId,
       @Nullable Stage slowestStage,
-      @Nullable String blockedReason) {}
+      @Nullable String blockedReason,
+      List<Integer> staleNodeIds) {}
 
   /**
    * A view version.

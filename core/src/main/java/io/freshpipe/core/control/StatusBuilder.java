@@ -136,6 +136,7 @@ final class StatusBuilder {
     int slowestNodeId = NodeAddress.NO_NODE;
     NodeReport.Replica slowest = null;
     String blockedReason = null;
+    List<Integer> staleNodeIds = new ArrayList<>();
     for (int nodeId : listAllHosts(placement)) {
       IndexedReport report = reports.get(nodeId);
       NodeReport.Replica replica = report == null ? null : report.findReplica(partition);
@@ -149,6 +150,9 @@ final class StatusBuilder {
       }
       if (replica.serving() && placement.getReadHosts().contains(nodeId)) {
         servingCount++;
+        if (replica.watermarkAgeMillis() > FreshnessBudget.MAX_PROOF_AGE_MILLIS) {
+          staleNodeIds.add(nodeId);
+        }
         if (slowest == null || replica.watermarkAgeMillis() > slowest.watermarkAgeMillis()) {
           slowest = replica;
           slowestNodeId = nodeId;
@@ -173,7 +177,8 @@ final class StatusBuilder {
         slowest == null ? ClusterStatus.UNKNOWN : slowest.watermarkAgeMillis(),
         slowestNodeId,
         slowest == null ? null : slowest.slowestStage(),
-        blockedReason);
+        blockedReason,
+        staleNodeIds.stream().sorted().toList());
   }
 
   private ClusterStatus.View buildView(

@@ -8,6 +8,7 @@ import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.control.MetadataGuard;
+import io.freshpipe.core.control.ReadCounts;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.raft.GroupStorage;
@@ -281,6 +282,15 @@ public class Node {
 
   public void recordBlockedProducer(BlockedProducer producer) {
     monitor.getProducers().recordBlockedProducer(producer);
+  }
+
+  public void recordResumedProducer(BlockedProducer.Protocol protocol, String name, String stream) {
+    monitor.getProducers().recordResumedProducer(protocol, name, stream);
+  }
+
+  /** Counts the results of an HTTP request. Any thread may call it. */
+  public void recordHttpReads(ReadCounts counts) {
+    monitor.recordHttpReads(counts);
   }
 
   public List<SourceWatermarks.Status> listSources() {

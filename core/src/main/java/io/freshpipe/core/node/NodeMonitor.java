@@ -8,6 +8,7 @@ import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.control.PurgeReport;
+import io.freshpipe.core.control.ReadCounts;
 import io.freshpipe.core.control.RejectedStoreService;
 import io.freshpipe.core.control.ReplayQueue;
 import io.freshpipe.core.feature.ViewProgram;
@@ -58,6 +59,7 @@ final class NodeMonitor {
   private final AdmissionController admission;
   private final Supplier<RejectedStoreService> rejectedRecords;
   private final ProducerMonitor producers;
+  private final ReadCounter httpReads = new ReadCounter();
   private final UnusedFilePurger purger;
   private List<TopicReaderStatus> topicReaders = List.of();
   private Supplier<List<RekeyReport>> rekeyReports = List::of;
@@ -86,6 +88,15 @@ final class NodeMonitor {
 
   ProducerMonitor getProducers() {
     return producers;
+  }
+
+  /** Thread-safe. */
+  void recordHttpReads(ReadCounts counts) {
+    httpReads.addReads(
+        counts.readCount(),
+        counts.refusedCount(),
+        counts.reason(),
+        context.getRuntime().clock().getMonotonicNanos());
   }
 
   void setRekeyReports(Supplier<List<RekeyReport>> reports) {
@@ -339,7 +350,10 @@ final class NodeMonitor {
             .filter(key -> key.recordsPerSecond() >= MIN_REPORTED_KEY_RATE)
             .map(key -> new NodeActivity.Load(key.partition(), key.key(), key.recordsPerSecond()))
             .toList(),
-        scans.countScansByJob());
+        scans.countScansByJob(),
+        scans.findLowestPartitionsByJob(),
+        httpReads.getCounts(context.getNowNanos()),
+        context.getReadAdmission().getCounter().getCounts(context.getNowNanos()));
   }
 
   private List<Integer> listOversizedGroupIds() {

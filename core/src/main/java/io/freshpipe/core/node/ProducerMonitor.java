@@ -77,6 +77,13 @@ final class ProducerMonitor {
     }
   }
 
+  /** Keeps a wait for an unusable schema, since the producer may have had other records. */
+  void recordResumedProducer(BlockedProducer.Protocol protocol, String name, String stream) {
+    periods.computeIfPresent(
+        new ProducerKey(protocol, name, stream),
+        (_, period) -> period.unusableSchemaId() == null ? null : period);
+  }
+
   /**
    * Returns the newest producer whose stream and schema id another has too, or else the newest one.
    * {@code accept-loss} learns of an unusable schema only from this list.
@@ -126,12 +133,17 @@ final class ProducerMonitor {
   }
 
   List<BlockedProducer> listBlockedProducers() {
-    removeEndedPeriods(clock.getMonotonicNanos());
+    long nowNanos = clock.getMonotonicNanos();
+    removeEndedPeriods(nowNanos);
     List<BlockedProducer> producers = new ArrayList<>();
     periods.forEach(
         (key, period) -> {
           long blockedNanos = period.endNanos() - period.startNanos();
-          if (blockedNanos >= BlockedProducer.MIN_BLOCKED_NANOS) {
+          boolean hasResumed =
+              key.equals(JAVA_PRODUCERS)
+                  && refusingPartition == NO_PARTITION
+                  && nowNanos - period.endNanos() >= BlockedProducer.MIN_BLOCKED_NANOS;
+          if (blockedNanos >= BlockedProducer.MIN_BLOCKED_NANOS && !hasResumed) {
             producers.add(
                 new BlockedProducer(
                     key.protocol(),

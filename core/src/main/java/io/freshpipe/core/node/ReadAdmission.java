@@ -1,5 +1,6 @@
 package io.freshpipe.core.node;
 
+import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request.Read;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,6 +31,7 @@ final class ReadAdmission {
   private static final int DEFAULT_TIMEOUT_MILLIS = 1000;
 
   private final AtomicLong throttledCount = new AtomicLong();
+  private final ReadCounter counter = new ReadCounter();
   private long delayNanos;
   private long sampledNanos;
   private long overloadStartNanos;
@@ -45,6 +47,20 @@ final class ReadAdmission {
   /** Counts the reads that were shed or had expired. Any thread may read it. */
   AtomicLong getThrottledCount() {
     return throttledCount;
+  }
+
+  ReadCounter getCounter() {
+    return counter;
+  }
+
+  /** Counts a refusal, unless it is the caller's fault or names a better replica or request. */
+  void recordRefusal(ErrorCode code, String message, long nowNanos) {
+    if (code == ErrorCode.UNAVAILABLE
+        || code == ErrorCode.BEHIND
+        || code == ErrorCode.OVERLOADED
+        || code == ErrorCode.THROTTLED) {
+      counter.addReads(1, 1, message, nowNanos);
+    }
   }
 
   /** Records that a write has left the event loop's queue after {@code newDelayNanos}. */

@@ -216,6 +216,7 @@ final class ReadQueue implements ReadHandler {
               : EXPIRED;
     }
     if (outcome instanceof ReadOutcome.Answer(Response.Context answer)) {
+      context.getReadAdmission().getCounter().addReads(1, 0, null, nowNanos);
       read.reply.accept(answer);
     } else if (outcome instanceof ReadOutcome.Refusal(ErrorCode code, String message)) {
       fail(read, code, message);
@@ -224,6 +225,7 @@ final class ReadQueue implements ReadHandler {
   }
 
   private void fail(QueuedRead read, ErrorCode code, String message) {
+    context.getReadAdmission().recordRefusal(code, message, context.getNowNanos());
     read.reply.accept(context.createReadFailure(read.request, code, stages.getLeaderId(), message));
   }
 }

@@ -31,15 +31,15 @@ public final class HotKeyTracker {
   private int maxCount;
   private int hottestPartition;
   private String hottestKey = "";
-  private int eventCount;
+  private final EventRate eventRate = new EventRate();
   private Map<Integer, Double> partitionRates = new TreeMap<>();
-  private Rates lastRates = new Rates(0, Map.of());
+  private Map<Integer, Double> lastPartitionRates = Map.of();
   private @Nullable Estimate lastEstimate;
 
   /** The busiest key of the last complete window. {@code share} is of this node's records. */
   public record Estimate(int partition, String key, double share, double recordsPerSecond) {}
 
-  /** The events a second of the last complete window, and its records a second by partition. */
+  /** The recent events a second, and the last complete window's records a second by partition. */
   public record Rates(double eventsPerSecond, Map<Integer, Double> partitionRates) {}
 
   /** Returns the busiest key of several shards, with its share of all their records; or null. */
@@ -66,7 +66,8 @@ public final class HotKeyTracker {
 
   public Rates getRates(long nowMillis) {
     advanceWindow(nowMillis);
-    return lastRates;
+    return new Rates(
+        SAMPLE_INTERVAL * eventRate.computeSamplesPerSecond(nowMillis), lastPartitionRates);
   }
 
   void addRecord(int partition, RecordCursor record, Catalog catalog, long nowMillis) {
@@ -78,7 +79,9 @@ public final class HotKeyTracker {
     if (stream == null) {
       return;
     }
-    eventCount += KeyFields.findFirstEntityId(record, stream) == record.getEntityId() ? 1 : 0;
+    if (KeyFields.findFirstEntityId(record, stream) == record.getEntityId()) {
+      eventRate.addSample(nowMillis);
+    }
     partitionRates.merge(partition, RATE_PER_SAMPLE, Double::sum);
     long hash =
         Hashing.komihash5_0()
@@ -110,12 +113,8 @@ public final class HotKeyTracker {
                 (double) maxCount / sampleCount,
                 RATE_PER_SAMPLE * maxCount)
             : null;
-    lastRates =
-        newWindow == window + 1
-            ? new Rates(RATE_PER_SAMPLE * eventCount, partitionRates)
-            : new Rates(0, Map.of());
+    lastPartitionRates = newWindow == window + 1 ? partitionRates : Map.of();
     partitionRates = new TreeMap<>();
-    eventCount = 0;
     window = newWindow;
     sampleCount = 0;
     maxCount = 0;

@@ -169,12 +169,14 @@ public final class PartitionScan implements Closeable {
             .map(id -> Objects.requireNonNull(snapshot.catalog().findView(id)).definition())
             .map(view -> view.name() + " v" + view.version())
             .collect(Collectors.joining(", "));
-    if (stream == null) {
+    if (stream == null && views.isEmpty()) {
+      return "starting an export or a training set";
+    } else if (stream == null) {
       return (query.kind() == ScanQuery.Kind.EXPLANATION ? "explaining " : "comparing ") + views;
     }
     return views.isEmpty()
         ? "reading the events of " + stream.name()
-        : "computing " + views + " for " + stream.name();
+        : "training set of " + stream.name() + " with " + views;
   }
 
   /** Returns whether the next slice needs {@link Limits#computeMaxKeyBytes} for a large key. */

@@ -25,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -112,16 +114,26 @@ public final class ScanService {
 
   /** Returns the number of open scans for each description of a query. */
   public Map<String, Integer> countScansByJob() {
-    Map<String, Integer> counts = new TreeMap<>();
+    return mergeByJob(_ -> 1, Integer::sum);
+  }
+
+  /** A command scans the partitions in ascending order. */
+  public Map<String, Integer> findLowestPartitionsByJob() {
+    return mergeByJob(scan -> scan.request.partition(), Math::min);
+  }
+
+  private Map<String, Integer> mergeByJob(
+      ToIntFunction<OpenScan> getValue, BinaryOperator<Integer> mergeValues) {
+    Map<String, Integer> values = new TreeMap<>();
     for (OpenScan scan : scansById.values()) {
       if (scan.task != null) {
-        counts.merge(
+        values.merge(
             scan.task.description + (scan.task.reservation.isWaiting() ? ", waiting for heap" : ""),
-            1,
-            Integer::sum);
+            getValue.applyAsInt(scan),
+            mergeValues);
       }
     }
-    return counts;
+    return values;
   }
 
   /** Closes the scans whose clients have stopped polling, or whose heap is recalled. */

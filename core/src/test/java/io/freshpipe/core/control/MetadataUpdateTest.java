@@ -82,7 +82,8 @@ class MetadataUpdateTest {
                         id == 12_345 ? 3000 : 20,
                         1,
                         Stage.LOG,
-                        id == 7 ? "blocked" : null))
+                        id == 7 ? "blocked" : null,
+                        List.of()))
             .toList();
 
     assertThat(

@@ -28,6 +28,15 @@ class ProducerMonitorTest {
   }
 
   @Test
+  void anotherResultOfThePartitionEndsTheListing() {
+    refuseWrite(false, ErrorCode.OVERLOADED);
+    refuseWrite(false, ErrorCode.OVERLOADED);
+    refuseWrite(false, ErrorCode.NOT_LEADER);
+
+    assertThat(monitor.listBlockedProducers()).isEmpty();
+  }
+
+  @Test
   void ignoresIsolatedRefusals() {
     refuseWrite(false, ErrorCode.OVERLOADED);
     refuseWrite(false, ErrorCode.NOT_LEADER);

@@ -43,6 +43,7 @@ class HotKeyTrackerTest {
     assertThat(rates.partitionRates().get(70)).isBetween(900.0, 1100.0);
     assertThat(estimate.share()).isBetween(0.11, 0.14);
     assertThat(estimate.recordsPerSecond()).isBetween(900.0, 1100.0);
+    assertThat(tracker.getRates(HotKeyTracker.WINDOW_MILLIS + 1000).eventsPerSecond()).isZero();
     assertThat(tracker.findEstimate(2 * HotKeyTracker.WINDOW_MILLIS)).isNull();
   }
 }

@@ -15,6 +15,7 @@ import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
+import io.freshpipe.core.control.ReadCounts;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -164,10 +165,12 @@ final class ContextRoutes {
       Session session,
       Set<String> tables) {
     if (!keyPermits.tryAcquire(reads.size())) {
-      throw ApiException.unavailable(
+      String reason =
           "the node is at its limit of "
               + HttpLimits.MAX_PENDING_READ_KEYS
-              + " keys in pending reads");
+              + " keys in pending reads";
+      node.recordReads(new ReadCounts(reads.size(), reads.size(), reason));
+      throw ApiException.unavailable(reason);
     }
     return CompletableFuture.completedFuture(reads)
         .thenCompose(
@@ -354,6 +357,7 @@ final class ContextRoutes {
         throw ApiException.badRequest(String.valueOf(result.error()));
       }
     }
+    countReads(context.results());
     ReadStatus status = context.getStatus();
     return ApiResponse.createJson(
             status == ReadStatus.REFUSED
@@ -382,6 +386,20 @@ final class ContextRoutes {
               json.writeEndArray();
             })
         .withReportsWrite(mayBeStored);
+  }
+
+  private void countReads(List<ReadResult> results) {
+    int refusedCount = 0;
+    String reason = null;
+    for (ReadResult result : results) {
+      if (result.status() == ReadStatus.REFUSED
+          && (result.cause() == ReadCause.UNAVAILABLE
+              || result.cause() == ReadCause.BOUND_EXCEEDED)) {
+        refusedCount++;
+        reason = result.error();
+      }
+    }
+    node.recordReads(new ReadCounts(results.size(), refusedCount, reason));
   }
 
   static void writeResult(

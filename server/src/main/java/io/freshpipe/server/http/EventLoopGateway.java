@@ -7,6 +7,7 @@ import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.control.NodeEntry;
 import io.freshpipe.core.control.NodeState;
+import io.freshpipe.core.control.ReadCounts;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Fault;
@@ -129,6 +130,16 @@ public final class EventLoopGateway implements NodeGateway {
   @Override
   public void recordBlockedProducer(BlockedProducer producer) {
     eventLoop.execute(() -> node.recordBlockedProducer(producer));
+  }
+
+  @Override
+  public void recordResumedProducer(BlockedProducer.Protocol protocol, String name, String stream) {
+    eventLoop.execute(() -> node.recordResumedProducer(protocol, name, stream));
+  }
+
+  @Override
+  public void recordReads(ReadCounts counts) {
+    node.recordHttpReads(counts);
   }
 
   @Override

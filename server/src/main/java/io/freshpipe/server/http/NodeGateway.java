@@ -4,6 +4,7 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.control.ReadCounts;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Fault;
@@ -59,6 +60,12 @@ public interface NodeGateway {
 
   /** Shows a producer in the status and the metrics for a few seconds. */
   void recordBlockedProducer(BlockedProducer producer);
+
+  /** Removes a blocked producer from the status. */
+  void recordResumedProducer(BlockedProducer.Protocol protocol, String name, String stream);
+
+  /** Counts the results of a request for the status. */
+  void recordReads(ReadCounts counts);
 
   /**
    * Returns the node's catalog, which can be newer than its client's, and has the streams' options.

@@ -34,17 +34,19 @@ final class OriginGuard {
               + "' is not allowed: this node listens on loopback; use localhost or 127.0.0.1");
     }
     String origin = headers.get(HttpHeaderNames.ORIGIN);
+    String site = headers.get("sec-fetch-site", "none");
+    // No page can set that header, and it is right even behind a proxy that replaces Host.
     if (origin != null
+        && !site.equals("same-origin")
         && !origin.equalsIgnoreCase("http://" + host)
         && !origin.equalsIgnoreCase("https://" + host)) {
       throw new ApiException(
           HttpResponseStatus.FORBIDDEN,
           "Origin '"
               + Json.abbreviateText(origin)
-              + "' is not allowed: cross-origin requests are refused");
+              + "' differs from Host: cross-origin requests are refused, and a proxy must preserve Host");
     }
-    // A browser sends no Origin with a GET for an image, a script or a frame, but it sends this.
-    String site = headers.get("sec-fetch-site", "none");
+    // A browser sends no Origin with a GET for an image, a script or a frame.
     boolean isTopLevelNavigation = "document".equals(headers.get("sec-fetch-dest"));
     if (!site.equals("none") && !site.equals("same-origin") && !isTopLevelNavigation) {
       throw new ApiException(

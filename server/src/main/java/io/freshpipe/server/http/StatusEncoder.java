@@ -78,6 +78,7 @@ final class StatusEncoder {
     writeLoads(json, "busiest_partitions", activity.busiestPartitions());
     writeLoads(json, "busiest_keys", includesKeys ? activity.busiestKeys() : List.of());
     json.writePOJOProperty("scans", activity.scanCounts());
+    json.writePOJOProperty("scan_partitions", activity.scanPartitions());
   }
 
   private static void writeLoads(JsonGenerator json, String name, List<NodeActivity.Load> loads) {

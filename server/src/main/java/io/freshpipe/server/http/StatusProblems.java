@@ -3,10 +3,12 @@ package io.freshpipe.server.http;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.control.MachineNames;
+import io.freshpipe.core.control.NodeActivity;
 import io.freshpipe.core.control.NodeEntry;
 import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.control.NodeState;
+import io.freshpipe.core.control.ReadCounts;
 import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.topic.TopicReaderStatus;
@@ -32,6 +34,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class StatusProblems {
   private static final int MAX_LISTED_IDS = 8;
+  private static final int MIN_REFUSED_COUNT = 3;
+  private static final int MIN_REFUSED_HTTP_PERCENT = 1;
+
+  /** Above the share of one replica in three, whose refusals a client hides by asking another. */
+  private static final int MIN_REFUSED_REPLICA_PERCENT = 40;
 
   private final List<Problem> problems = new ArrayList<>();
 
@@ -64,6 +71,7 @@ final class StatusProblems {
     if (split != null && split.problem() != null) {
       collector.addProblem(Severity.WARNING, "The split is waiting for " + split.problem());
     }
+    collector.addRefusedReads(status.nodes());
     collector.addNodes(status.nodes());
     collector.addPartitions(status.partitions());
     status.views().forEach(collector::addView);
@@ -175,14 +183,61 @@ final class StatusProblems {
     if (stage == null) {
       return new Problem(Severity.CRITICAL, "no replica is known to serve reads");
     }
-    return partition.watermarkAgeMillis() > FreshnessBudget.MAX_PROOF_AGE_MILLIS
-        ? new Problem(
-            Severity.CRITICAL,
-            "over budget in the "
-                + StatusEncoder.formatStage(stage)
-                + " of node "
-                + partition.slowestNodeId())
-        : null;
+    if (partition.watermarkAgeMillis() <= FreshnessBudget.MAX_PROOF_AGE_MILLIS) {
+      return null;
+    }
+    List<Integer> staleIds = partition.staleNodeIds();
+    return new Problem(
+        Severity.CRITICAL,
+        "over budget in the "
+            + StatusEncoder.formatStage(stage)
+            + " of "
+            + formatIds("node", staleIds.isEmpty() ? List.of(partition.slowestNodeId()) : staleIds)
+            + (staleIds.size() == partition.servingReplicaCount()
+                ? "; no replica is within it"
+                : ""));
+  }
+
+  /** Reads can time out while every age is within the budget. */
+  private void addRefusedReads(List<ClusterStatus.Node> nodes) {
+    addRefusedReads(
+        nodes, NodeActivity::httpReads, MIN_REFUSED_HTTP_PERCENT, "HTTP reads were refused");
+    addRefusedReads(
+        nodes,
+        NodeActivity::replicaReads,
+        MIN_REFUSED_REPLICA_PERCENT,
+        "clients' requests for a read were refused by their replica");
+  }
+
+  private void addRefusedReads(
+      List<ClusterStatus.Node> nodes,
+      Function<NodeActivity, @Nullable ReadCounts> getCounts,
+      int minPercent,
+      String description) {
+    ReadCounts total = ReadCounts.NONE;
+    List<Integer> refusingIds = new ArrayList<>();
+    for (ClusterStatus.Node node : nodes) {
+      ReadCounts counts =
+          getCounts.apply(Objects.requireNonNullElse(node.health(), NodeHealth.HEALTHY).activity());
+      if (counts != null) {
+        total = total.addCounts(counts);
+        if (counts.refusedCount() > 0) {
+          refusingIds.add(node.id());
+        }
+      }
+    }
+    long percent = 100 * total.refusedCount() / Math.max(1, total.readCount());
+    if (total.refusedCount() >= MIN_REFUSED_COUNT && percent >= minPercent) {
+      addProblem(
+          Severity.CRITICAL,
+          "%d%% of the %s in the last %d s, on %s; one reason: %s"
+              .formatted(
+                  percent,
+                  description,
+                  ReadCounts.WINDOW_SECONDS,
+                  formatIds("node", refusingIds),
+                  total.reason()));
+    }
   }
 
   private void addView(ClusterStatus.View view) {

@@ -21,25 +21,38 @@ final class WriteFailures {
   private record Producer(String stream, String source, @Nullable Long bodyHash) {}
 
   /** Consecutive failures, with no acknowledged request between them. */
-  private record Period(long startNanos, long endNanos) {}
+  private record Period(long startNanos, long endNanos, boolean isRepeated) {}
 
   WriteFailures(NodeGateway node) {
     this.node = node;
   }
 
   void recordSuccess(String stream, String source, byte[] body, long nowNanos) {
-    periods.remove(new Producer(stream, source, null));
-    if (!periods.isEmpty()) {
-      periods.remove(new Producer(stream, source, computeHash(body)));
-      removeEndedPeriods(nowNanos);
+    if (periods.isEmpty()) {
+      return;
     }
+    boolean hasFailed = periods.remove(new Producer(stream, source, null)) != null;
+    hasFailed |= periods.remove(new Producer(stream, source, computeHash(body))) != null;
+    removeEndedPeriods(nowNanos);
+    if (hasFailed && !hasBlockedResender(stream, source)) {
+      node.recordResumedProducer(BlockedProducer.Protocol.HTTP, source, stream);
+    }
+  }
+
+  private boolean hasBlockedResender(String stream, String source) {
+    return periods.entrySet().stream()
+        .anyMatch(
+            entry ->
+                entry.getValue().isRepeated()
+                    && entry.getKey().stream().equals(stream)
+                    && entry.getKey().source().equals(source));
   }
 
   /** Records a request that has failed, after waiting from {@code startNanos}. */
   void recordFailure(
       String stream, String source, byte[] body, long startNanos, long nowNanos, String reason) {
     removeEndedPeriods(nowNanos);
-    Period failure = new Period(startNanos, nowNanos);
+    Period failure = new Period(startNanos, nowNanos, false);
     long blockedNanos = extendPeriod(new Producer(stream, source, null), failure);
     if (source.isEmpty()) {
       Producer resender = new Producer(stream, source, computeHash(body));
@@ -65,7 +78,8 @@ final class WriteFailures {
             producer,
             failure,
             (earlier, later) ->
-                new Period(Math.min(earlier.startNanos(), later.startNanos()), later.endNanos()));
+                new Period(
+                    Math.min(earlier.startNanos(), later.startNanos()), later.endNanos(), true));
     return period.endNanos() - period.startNanos();
   }
 

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * Serves the Kafka listener with the Java client.
  *
  * @param client must run on a supplied event loop, so that it never blocks
+ * @param blockedNanosByProducer by name and stream, when a producer was last recorded as blocked
  */
 public record ClientBackend(
     int nodeId,
@@ -47,7 +49,8 @@ public record ClientBackend(
     KafkaMetrics metrics,
     RequestMemory memory,
     ValueDecoder decoder,
-    WriteAdmission admission)
+    WriteAdmission admission,
+    Map<List<String>, Long> blockedNanosByProducer)
     implements KafkaBackend {
   private static final long CONFIRMATION_TIMEOUT_MILLIS = 1000;
   private static final long VERSION_POLL_MILLIS = 10;
@@ -70,7 +73,8 @@ public record ClientBackend(
         metrics,
         memory,
         decoder,
-        new WriteAdmission(WRITE_OPTIONS.timeout()));
+        new WriteAdmission(WRITE_OPTIONS.timeout()),
+        new ConcurrentHashMap<>());
   }
 
   @Override
@@ -260,6 +264,26 @@ public record ClientBackend(
 
   @Override
   public void recordBlockedProducer(BlockedProducer producer) {
+    blockedNanosByProducer.put(List.of(producer.name(), producer.stream()), System.nanoTime());
+    removeEndedProducers();
     node.recordBlockedProducer(producer);
+  }
+
+  @Override
+  public void recordAcknowledgment(Supplier<String> getName, String stream) {
+    if (!blockedNanosByProducer.isEmpty()) {
+      String name = getName.get();
+      if (blockedNanosByProducer.remove(List.of(name, stream)) != null) {
+        node.recordResumedProducer(BlockedProducer.Protocol.KAFKA, name, stream);
+      }
+      removeEndedProducers();
+    }
+  }
+
+  private void removeEndedProducers() {
+    long nowNanos = System.nanoTime();
+    blockedNanosByProducer
+        .values()
+        .removeIf(nanos -> nowNanos - nanos > BlockedProducer.RETENTION_NANOS);
   }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the Kafka listener needs from its node. Every method is thread-safe and does not block. */
@@ -71,4 +72,7 @@ public interface KafkaBackend {
   long getMonotonicMillis();
 
   void recordBlockedProducer(BlockedProducer producer);
+
+  /** Removes the producer with the name {@code getName} from the status, if it is blocked. */
+  default void recordAcknowledgment(Supplier<String> getName, String stream) {}
 }

@@ -286,10 +286,7 @@ final class ProduceHandler {
     }
 
     private void recordBlockedProducer(List<ProduceBatch> blockedBatches, String reason) {
-      String name =
-          clientId
-              .substring(0, Math.min(clientId.length(), MAX_DISPLAYED_ID_LENGTH))
-              .replaceAll("\\p{C}", "?");
+      String name = formatName();
       long blockedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - writeStartNanos);
       blockedBatches.stream()
           .map(ProduceBatch::getTopic)
@@ -304,6 +301,12 @@ final class ProduceHandler {
                           blockedMillis,
                           reason,
                           findUnusableSchemaId(stream))));
+    }
+
+    private String formatName() {
+      return clientId
+          .substring(0, Math.min(clientId.length(), MAX_DISPLAYED_ID_LENGTH))
+          .replaceAll("\\p{C}", "?");
     }
 
     private @Nullable Integer findUnusableSchemaId(String stream) {
@@ -321,6 +324,9 @@ final class ProduceHandler {
 
     private CompletableFuture<Outcome> finish(boolean closesConnection) {
       runningAttempt = null;
+      if (batches.stream().noneMatch(ProduceBatch::hasFailed)) {
+        batches.forEach(batch -> backend.recordAcknowledgment(this::formatName, batch.getTopic()));
+      }
       recordBlockedProducer(
           sequenceGuard.findRepeatedRefusals(batches),
           "its batches are refused, since an earlier one is not known to be stored");

@@ -965,6 +965,7 @@ components:
         busiest_partitions: {type: array, items: {$ref: "#/components/schemas/Load"}}
         busiest_keys: {type: array, description: Empty unless the token has the export role., items: {$ref: "#/components/schemas/Load"}}
         scans: {type: object, additionalProperties: {type: integer}, description: The open scans of history by job.}
+        scan_partitions: {type: object, additionalProperties: {type: integer}, description: The lowest partition that each job is scanning. Each step of a job takes them in ascending order.}
         erasures:
           description: The number of erasures in each state before COMPLETE.
           type: array

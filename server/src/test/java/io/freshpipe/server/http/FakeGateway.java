@@ -7,6 +7,7 @@ import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.control.ReadCounts;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Fault;
@@ -143,6 +144,15 @@ final class FakeGateway implements NodeGateway {
   public void recordBlockedProducer(BlockedProducer producer) {
     blockedProducers.add(producer);
   }
+
+  @Override
+  public void recordResumedProducer(BlockedProducer.Protocol protocol, String name, String stream) {
+    blockedProducers.removeIf(
+        producer -> producer.name().equals(name) && producer.stream().equals(stream));
+  }
+
+  @Override
+  public void recordReads(ReadCounts counts) {}
 
   @Override
   public CompletableFuture<Boolean> hasCurrentCatalog() {

@@ -217,6 +217,20 @@ final class HttpListenerTest {
     assertThat(reply.status()).isEqualTo(status);
   }
 
+  @ParameterizedTest
+  @CsvSource({"same-origin, 200", "same-site, 403", "none, 403"})
+  void browserVouchesForTheOriginBehindAProxyThatReplacesHost(String site, int status)
+      throws IOException {
+    Reply reply =
+        sendRequest(
+            "POST /echo",
+            "x",
+            "Host: 127.0.0.1:7001",
+            "Origin: https://proxy.example",
+            "Sec-Fetch-Site: " + site);
+    assertThat(reply.status()).isEqualTo(status);
+  }
+
   @Test
   void unreadResponseRefusesOnlyLargeResponses() throws IOException {
     router.addRoute(HttpMethod.GET, "/large", _ -> answerWith("x".repeat(64 << 20)));

@@ -7,6 +7,7 @@ import io.freshpipe.core.control.NodeActivity;
 import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.control.NodeState;
+import io.freshpipe.core.control.ReadCounts;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.protocol.catalog.LaterChanges;
@@ -45,11 +46,58 @@ class StatusProblemsTest {
                 StatusProblems.Severity.WARNING, "View cards version 2 is FAILED: no memory"));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "8, 10, 0, 0, '80% of the HTTP reads were refused in the last 5 s, on node 1; one reason: slow'",
+    "0, 0, 5, 10, 50% of the clients' requests",
+    "2, 2, 0, 0,",
+    "5, 1000, 33, 100,"
+  })
+  void refusedReadsAreCriticalWithinTheBudget(
+      int httpRefusedCount,
+      int httpCount,
+      int replicaRefusedCount,
+      int replicaCount,
+      String expectedText) {
+    NodeActivity activity =
+        new NodeActivity(
+            0,
+            List.of(),
+            List.of(),
+            Map.of(),
+            Map.of(),
+            new ReadCounts(httpCount, httpRefusedCount, "slow"),
+            new ReadCounts(replicaCount, replicaRefusedCount, "slow"));
+    NodeHealth health =
+        new NodeHealth(
+            null, List.of(), Map.of(), null, false, List.of(), List.of(), activity, List.of(),
+            null);
+    NodeInfo info = new NodeInfo(new NodeAddress(1, "", "", "", ""), "machine", "zone");
+    List<ClusterStatus.Node> nodes =
+        List.of(new ClusterStatus.Node(info, NodeState.UP, 0, 0, 0, 0, 0, health));
+
+    assertThat(
+            StatusProblems.listProblems(
+                new ClusterStatus("test", 1, 1, 1, null, nodes, List.of(), List.of()), List.of()))
+        .hasSize(expectedText == null ? 0 : 1)
+        .allMatch(problem -> problem.message().startsWith(expectedText));
+  }
+
   @Test
   void partitionWhoseBoundCanExceedTheBudgetIsCritical() {
     ClusterStatus.Partition partition =
         new ClusterStatus.Partition(
-            0, 1, List.of(1, 2, 3), List.of(), List.of(), 3, 1400, 2, Stage.INDEX, null);
+            0,
+            1,
+            List.of(1, 2, 3),
+            List.of(),
+            List.of(),
+            3,
+            1400,
+            2,
+            Stage.INDEX,
+            null,
+            List.of(2));
     ClusterStatus status =
         new ClusterStatus("test", 1, 1, 1, null, List.of(), List.of(partition), List.of());
 

@@ -41,6 +41,20 @@ class WriteFailuresTest {
     assertThat(node.blockedProducers).map(BlockedProducer::blockedMillis).containsExactly(1020L);
   }
 
+  @Test
+  void successEndsTheReportUnlessAnotherProducerResendsInVain() {
+    failures.recordFailure("payments", "", new byte[] {3}, 0, TimeUnit.SECONDS.toNanos(2), "");
+    failures.recordSuccess("payments", "", new byte[] {2}, 0);
+    assertThat(node.blockedProducers).isEmpty();
+
+    recordTimeout(2000);
+    recordTimeout(3000);
+    failures.recordSuccess("payments", "", new byte[] {2}, 0);
+    assertThat(node.blockedProducers).isNotEmpty();
+    failures.recordSuccess("payments", "", BODY, 0);
+    assertThat(node.blockedProducers).isEmpty();
+  }
+
   private void recordTimeout(long startMillis) {
     failures.recordFailure(
         "payments",

@@ -41,7 +41,8 @@ final class ClientBackendTest {
               encoder.getMetrics(),
               encoder.getRequestMemory(),
               new ValueDecoder(Map.of()),
-              admission);
+              admission,
+              Map.of());
 
       var _ = backend.writeEvents("producer", Collections.nCopies(10_000, event), false);
       assertThat(getBufferedBytes(client)).isZero();

@@ -2,6 +2,7 @@ import { getElement } from "./dom.js";
 
 const TOKEN_KEY = "freshpipe-token";
 const TIMEOUTS_MS = { GET: 8000, POST: 30000 };
+const STATISTIC_NAMES = new Set(["different_share", "mean_difference", "max_difference"]);
 let pendingPrompt = null;
 
 /** Resolves when the dialog closes. Concurrent requests share one prompt. */
@@ -10,7 +11,8 @@ function promptForToken(message) {
     const dialog = getElement("token-dialog");
     getElement("token-message").textContent = message;
     dialog.onclose = () => {
-      sessionStorage.setItem(TOKEN_KEY, getElement("token").value.replace(/[^!-~]/g, ""));
+      const token = getElement("token").value.replace(/[^!-~]/g, "");
+      if (token) sessionStorage.setItem(TOKEN_KEY, token);
       getElement("token-form").reset();
       pendingPrompt = null;
       resolve();
@@ -24,6 +26,7 @@ function promptForToken(message) {
 async function sendRequest(path, options) {
   for (;;) {
     const token = sessionStorage.getItem(TOKEN_KEY);
+    getElement("token-link").hidden = !token;
     const headers = token ? { Authorization: `Bearer ${token}` } : {};
     const response = await fetch(path, { ...options, headers, signal: AbortSignal.timeout(TIMEOUTS_MS[options?.method ?? "GET"]) }).catch((cause) => {
       throw new Error(`The node at ${location.host} does not answer. Open another node's URL.`, { cause });
@@ -43,11 +46,18 @@ export async function fetchText(path) {
 
 export const fetchJson = async (path) => JSON.parse(await fetchText(path));
 
-/** Returns the answer whatever its status. An integer above 2^53 keeps its digits, or is marked if the browser cannot keep them. */
+/** Returns the answer whatever its status. A feature's double keeps its form, such as 1000.0. An integer above 2^53 keeps its digits, or is marked if the browser cannot keep them. */
 export async function postJson(path, body) {
   const response = await sendRequest(path, { method: "POST", body: JSON.stringify(body) });
-  return JSON.parse(await response.text(), (_, value, context) => {
+  return JSON.parse(await response.text(), (name, value, context) => {
+    const isReformatted = typeof value === "number" && context && context.source !== String(value);
+    if (isReformatted && !STATISTIC_NAMES.has(name)) return JSON.rawJSON(context.source);
     if (!Number.isInteger(value) || Number.isSafeInteger(value)) return value;
     return JSON.rawJSON?.(context.source) ?? `${value} (rounded by this browser)`;
   });
 }
+
+getElement("token-link").addEventListener("click", (event) => {
+  event.preventDefault();
+  promptForToken("Enter another token. A comparison and the busiest keys need the export role. Escape keeps the current one.");
+});

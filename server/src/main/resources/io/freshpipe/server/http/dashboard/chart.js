@@ -7,6 +7,8 @@ const WINDOWS_MS = [60e3, 120e3, 300e3, 600e3, 1800e3, 3600e3];
 const MAX_AGES_MS = [5000, 100e3, 600e3];
 const MAX_GAP_MS = 5000;
 const MIN_AGE_MS = 5;
+const MAX_TIME_LABEL_COUNT = 5;
+const TIME_LABEL_WIDTH = 80;
 const MARGIN = { left: 50, right: 8, top: 8, bottom: 22 };
 const samples = [];
 let pointerX = null;
@@ -78,7 +80,9 @@ function createAxes({ now, windowMs, maxAge, right, bottom, scaleX, scaleY }) {
   for (let age = 10; age <= maxAge; age *= 10) {
     shapes.push(createLine(scaleY(age), ""), createLabel(MARGIN.left - 8, scaleY(age) + 4, formatDuration(age)));
   }
-  for (const offset of [0, 1, 2, 3, 4].map((step) => (step * windowMs) / 5)) {
+  const labelCount = Math.min(MAX_TIME_LABEL_COUNT, Math.floor((right - MARGIN.left) / TIME_LABEL_WIDTH));
+  for (let index = 0; index < labelCount; index++) {
+    const offset = (index * windowMs) / labelCount;
     shapes.push(createLabel(scaleX(now - offset), bottom + 17, formatTime(now - offset)));
   }
   shapes.push(createLine(scaleY(BUDGET_MS), "budget"));

@@ -22,3 +22,8 @@ export function formatBytes(byteCount) {
 }
 
 export const selectTone = (ageMs, limitMs = MAX_REPLICA_AGE_MS) => (ageMs > limitMs ? "bad" : ageMs > limitMs / 2 ? "caution" : "good");
+
+/** Escapes the characters that would reorder the text around them. */
+export const escapeControls = (text) => text.replace(/\p{Bidi_Control}/gu, (character) => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`);
+
+export const formatJson = (value) => escapeControls(JSON.stringify(value));

@@ -1,5 +1,5 @@
 import { createBadge, createBar, createElement, createNote, createTable, getElement, updateChildren } from "./dom.js";
-import { BUDGET_MS, formatBytes, formatCount, formatDuration, selectTone } from "./format.js";
+import { BUDGET_MS, escapeControls, formatBytes, formatCount, formatDuration, selectTone } from "./format.js";
 
 const STATE_TONES = { READY: "good", UP: "good", REPLAYING: "worst", PAUSED: "caution", DRAINING: "caution", FAILED: "bad", DOWN: "bad", UNKNOWN: "bad", STARTING: "caution" };
 const createState = (state) => createBadge(state, STATE_TONES[state] ?? "");
@@ -86,17 +86,17 @@ function listJobs({ erasures, rekeys, split }) {
   return [
     ...erasures.map(({ state, count }) => [`Erasures: ${formatCount(count)}`, state]),
     ...rekeys.map(({ stream, entity, percent }) => [`New key ${entity} of ${stream}`, percent == null ? "starting" : `${percent}% copied`]),
-    ...(split ? [[`Split to ${formatCount(split.partition_count)} partitions`, `${split.phase}${split.wait_reason ? `: ${split.wait_reason}` : ""}`]] : []),
+    ...(split ? [[`Split to ${formatCount(split.partition_count)} partitions`, `${formatCount(split.finished_count)} of ${formatCount(split.partition_count / 2)} new partitions, ${split.phase}${split.wait_reason ? `: ${split.wait_reason}` : ""}`]] : []),
   ];
 }
 
 export function renderActivity(status) {
-  const { busiest_keys, busiest_partitions, scans } = status;
+  const { busiest_keys, busiest_partitions, scan_partitions, partition_count } = status;
   const tables = [
     [["Operations", "State"], listJobs(status)],
-    [["Busiest keys", "Records/s"], busiest_keys.map((load) => [createElement("span", {}, createElement("bdi", {}, load.key), createElement("small", {}, `#${load.partition}`)), formatCount(load.records_per_second)])],
+    [["Busiest keys", "Records/s"], busiest_keys.map((load) => [createElement("span", {}, createElement("bdi", {}, escapeControls(load.key)), createElement("small", {}, `#${load.partition}`)), formatCount(load.records_per_second)])],
     [["Busiest partitions", "Records/s"], busiest_partitions.map((load) => [`#${load.partition}`, formatCount(load.records_per_second)])],
-    [["Running jobs", "Partitions"], Object.entries(scans)],
+    [["Running jobs", "Progress"], Object.entries(scan_partitions).map(([job, id]) => [job, `at partition ${formatCount(id + 1)} of ${formatCount(partition_count)}`])],
   ].filter(([, rows]) => rows.length);
   updateChildren(getElement("activity"), ...(tables.length ? tables.map((table) => createTable(...table)) : [createNote("No live events, and no job.")]));
 }

@@ -1,7 +1,7 @@
 // A view version's definition, and its comparison with the active version.
 import { fetchText, postJson } from "./api.js";
 import { createElement, createNote, createTable, getElement, updateChildren } from "./dom.js";
-import { formatCount } from "./format.js";
+import { formatCount, formatJson } from "./format.js";
 
 let views = [];
 let latestRequest = null;
@@ -41,7 +41,7 @@ async function loadDefinition({ name, version }) {
 
 /** The node omits `values` if they are too large. */
 function formatExample({ key, values }) {
-  return JSON.stringify(key) + (values ? `: ${values.map((value) => JSON.stringify(value)).join(", then ")}` : "");
+  return formatJson(key) + (values ? `: ${values.map(formatJson).join(", then ")}` : "");
 }
 
 async function loadComparison(view) {
