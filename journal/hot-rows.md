@@ -42,3 +42,8 @@ That is 6% of the reads, and about 1% of the loop. The collector's threads took 
 
 - If clients sent a key's reads to one replica, that replica would fold 4 updates a read instead of 12, and a hot row would be decoded once instead of three times. It conflicts with zone preference, and a failover would find cold rows.
 - A scratch row need not add a value to both the exact map and the sketch of a `count_distinct`. The estimate is 4% of a read.
+
+## Read control
+
+Decoding, checking and encoding a read were 7% of the loop on twelve machines, with a flat profile. Shared empty arguments and one copy fewer of the features cut a read of 12 counts
+in the simulator from 2,016 to 1,816 allocated bytes. A connection also no longer sums every heap share for each request, which was 4% of that 7%. Neither gain in CPU time was measured.

@@ -208,6 +208,11 @@ public final class AnswerComposer implements FieldValues {
     }
   }
 
+  /** Returns whether {@link #writeAnswer} would only copy its input. */
+  public boolean isAnswerOfOneGroup() {
+    return isIdentity && selectsAll;
+  }
+
   /** Returns which features of the group at {@code groupIndex} the next answer needs. */
   public IntPredicate getUsedFeatures(int groupIndex) {
     return featureIndex -> usedSlots.get(firstSlots[groupIndex] + featureIndex);
@@ -225,7 +230,7 @@ public final class AnswerComposer implements FieldValues {
       TableRows.writeAnswer(groupFeatures, answerSlots.length - 1, output);
       return;
     }
-    if (isIdentity && selectsAll) {
+    if (isAnswerOfOneGroup()) {
       output.writeRaw(groupFeatures.getArray(), 0, groupFeatures.getSize());
       return;
     }

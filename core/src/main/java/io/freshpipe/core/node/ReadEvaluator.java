@@ -20,7 +20,6 @@ import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.WireCodec;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -106,13 +105,7 @@ final class ReadEvaluator {
     LargeAnswerBudget budget = context.getLargeAnswerBudget();
     boolean hasPermit = budget.hasPermit(nowNanos);
     LargeAnswerBudget.Evaluation evaluation =
-        budget.createEvaluation(
-            view.id(),
-            key,
-            () ->
-                Arrays.stream(rows.groups())
-                    .mapToLong(group -> group.estimateRowBytes(key, rows.watermark().offset()))
-                    .sum());
+        budget.createEvaluation(view.id(), key, () -> estimateRowBytes(rows, key));
     if (!hasPermit && read.isLarge) {
       return waitForBudget(read, nowNanos);
     }
@@ -131,7 +124,7 @@ final class ReadEvaluator {
               .formatted(view.name(), context.getRowStores().getMemory().getMaxRowBytes()));
     }
     ByteWriter features = groupFeatures;
-    if (features.getSize() <= maxBytes) {
+    if (features.getSize() <= maxBytes && !composer.isAnswerOfOneGroup()) {
       features =
           new ByteWriter(groupFeatures.getSize() + (1 + Double.BYTES) * view.derived().size());
       composer.writeAnswer(groupFeatures, evaluatedAt, maxBytes, features);
@@ -150,6 +143,14 @@ final class ReadEvaluator {
               .formatted(view.name(), WireCodec.MAX_FEATURE_BYTES));
     }
     return new Answer(createAnswer(read, rows, evaluatedAt, features, nowNanos));
+  }
+
+  private static long estimateRowBytes(Rows rows, byte[] key) {
+    long byteCount = 0;
+    for (RowStore group : rows.groups()) {
+      byteCount += group.estimateRowBytes(key, rows.watermark().offset());
+    }
+    return byteCount;
   }
 
   /** Writes the features of each group, up to {@code maxBytes}. Fails if a row is oversized. */

@@ -76,6 +76,11 @@ public final class HeapBudget {
       releasableBytes = byteCount;
     }
 
+    /** Returns the limit however much other shares borrow. */
+    public long getMinBytes() {
+      return minBytes;
+    }
+
     /** Returns the limit while no other share borrows. */
     public long getMaxBytes() {
       return maxBytes;

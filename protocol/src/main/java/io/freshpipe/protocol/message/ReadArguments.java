@@ -48,15 +48,19 @@ public record ReadArguments(
   /** Reads what {@link #writeTo} wrote, or throws {@link MalformedDataException}. */
   public static ReadArguments readFrom(ByteReader input) {
     List<Object> group = readGroup(input);
-    Map<String, @Nullable Object> request = new LinkedHashMap<>();
-    for (int remainingCount = readCount(input); remainingCount > 0; remainingCount--) {
+    int fieldCount = readCount(input);
+    Map<String, @Nullable Object> request = fieldCount == 0 ? NONE.request : new LinkedHashMap<>();
+    for (int i = 0; i < fieldCount; i++) {
       request.put(input.readString(), ScalarValues.readValue(input.readByte(), input));
     }
-    List<String> features = new ArrayList<>();
-    for (int remainingCount = readCount(input); remainingCount > 0; remainingCount--) {
+    int featureCount = readCount(input);
+    List<String> features = featureCount == 0 ? NONE.features : new ArrayList<>();
+    for (int i = 0; i < featureCount; i++) {
       features.add(input.readString());
     }
-    return new ReadArguments(group, request, features);
+    return group.size() + fieldCount + featureCount == 0
+        ? NONE
+        : new ReadArguments(group, request, features);
   }
 
   static void writeGroup(List<Object> group, ByteWriter output) {
@@ -64,8 +68,9 @@ public record ReadArguments(
   }
 
   static List<Object> readGroup(ByteReader input) {
-    List<Object> group = new ArrayList<>();
-    for (int remainingCount = readCount(input); remainingCount > 0; remainingCount--) {
+    int partCount = readCount(input);
+    List<Object> group = partCount == 0 ? NONE.group : new ArrayList<>();
+    for (int i = 0; i < partCount; i++) {
       Object part = ScalarValues.readValue(input.readByte(), input);
       if (part == null) {
         throw new MalformedDataException("part " + group.size() + " of a read's group is null");

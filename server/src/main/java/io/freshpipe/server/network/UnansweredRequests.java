@@ -38,6 +38,10 @@ final class UnansweredRequests {
     /** Returns the error with which to refuse a request of {@code byteCount}, or null. */
     @Nullable ErrorCode findRefusal(Request request, int byteCount) {
       long usedBytes = share.getUsedBytes();
+      // The current limit depends on every other share, and is too slow to compute for each read.
+      if (usedBytes < share.getMinBytes() / 4) {
+        return null;
+      }
       long sharedBytes = share.computeLimitBytes() / 2;
       if (request instanceof Request.Write write && write.backfill()) {
         return usedBytes < sharedBytes / 2 ? null : ErrorCode.THROTTLED;
