@@ -16,6 +16,12 @@ Each detector compared one node with one follower, and all of a node's groups ac
 
 The figures are from the simulator (`OverloadedLeaderTest`). A shutdown, a stalled disk, a memory limit and packet loss still move every leadership at once. They only prefer a successor with spare capacity.
 
+## Saturation with short round trips
+
+In the [reproduction of a write stall](write-stall-after-crash.md), a saturated node kept its leaderships, since the shortest round trip of each window was short. It then won half of the crashed node's too.
+So heartbeats also carry the loop's load. A node that is over 90% busy for 3 s yields to a follower that is 15 points less busy, also in a pair, and campaigns after it.
+It then has no spare capacity for 30 s, or a busy key's partition would move back and forth.
+
 ## What failed
 
 The first version let a transfer to a more preferred voter ignore the capacity. A slow disk's leaderships were spread over both peers, and 2 s later half of them moved again, to the second in rank.
@@ -26,5 +32,4 @@ Now only a partition's first choice takes it without capacity.
 | option | reason |
 | --- | --- |
 | One rate limit for all reasons | A stalled disk would keep some leaderships for seconds. |
-| No return to a saturated preferred leader | A drain cannot end while the leaving node leads, so it would wait for as long as the overload lasts. |
-| Compare the loops' load instead of round trips | Pacing holds every busy loop near the same load. |
+| No return to any saturated preferred leader | A drain cannot end while the leaving node leads, so it would wait for as long as the overload lasts. The return waits only while that node is far busier than a leader that stays. |

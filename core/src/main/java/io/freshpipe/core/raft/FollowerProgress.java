@@ -131,6 +131,10 @@ final class FollowerProgress {
     return link.computeSpareLeadershipCount(nowNanos) > 0;
   }
 
+  int getLoadPercent() {
+    return link.getPeerLoadPercent();
+  }
+
   long getPacingNanos() {
     return link.getPeerPacingNanos();
   }

@@ -35,12 +35,17 @@ public record Heartbeat(
    * The effects of the sender's load.
    *
    * @param spareLeadershipCount the sender's {@link LeadershipCapacity#computeSpareCount}
+   * @param loopLoadPercent the share of time in which the sender's event loop is not asleep
    * @param pacingIntervalMillis the time for which the sender may hold a message back
    * @param pacedEchoNanos a reading of the receiver's clock, plus the time for which pacing has
    *     held back its echo; or 0
    */
-  record Load(int spareLeadershipCount, int pacingIntervalMillis, long pacedEchoNanos) {
-    static final Load UNKNOWN = new Load(Integer.MAX_VALUE, 0, 0);
+  record Load(
+      int spareLeadershipCount,
+      int loopLoadPercent,
+      int pacingIntervalMillis,
+      long pacedEchoNanos) {
+    static final Load UNKNOWN = new Load(Integer.MAX_VALUE, 0, 0, 0);
   }
 
   public void writeTo(ByteWriter writer) {
@@ -56,6 +61,7 @@ public record Heartbeat(
         LOAD_TAG,
         () -> {
           writer.writeVarLong(load.spareLeadershipCount());
+          writer.writeVarLong(load.loopLoadPercent());
           writer.writeVarLong(load.pacingIntervalMillis());
           writer.writeVarLong(load.pacedEchoNanos());
         });
@@ -72,7 +78,8 @@ public record Heartbeat(
         reader.readBoolean(),
         reader.readBoolean(),
         reader.seekField(LOAD_TAG)
-            ? new Load(reader.readVarInt(), reader.readVarInt(), reader.readVarLong())
+            ? new Load(
+                reader.readVarInt(), reader.readVarInt(), reader.readVarInt(), reader.readVarLong())
             : Load.UNKNOWN);
   }
 }

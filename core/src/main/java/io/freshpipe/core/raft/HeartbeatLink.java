@@ -116,7 +116,7 @@ final class HeartbeatLink {
       long walPeakMillis,
       boolean defersLeadership,
       boolean isWarmingUp,
-      int spareLeadershipCount,
+      LeadershipCapacity capacity,
       long pacingIntervalNanos,
       long nowNanos) {
     long heldNanos = Math.min(pacingIntervalNanos, nowNanos - stamp.receivedNanos());
@@ -132,7 +132,8 @@ final class HeartbeatLink {
         isWarmingUp,
         isLosingPackets,
         new Heartbeat.Load(
-            spareLeadershipCount,
+            capacity.computeSpareCount(nowNanos),
+            capacity.getLoadPercent(),
             (int) TimeUnit.NANOSECONDS.toMillis(pacingIntervalNanos),
             heldNanos == 0 ? 0 : stamp.senderNanos() + heldNanos));
   }
@@ -216,6 +217,10 @@ final class HeartbeatLink {
   /** Returns the time for which the peer may hold a message back, which is no sign of a fault. */
   long getPeerPacingNanos() {
     return TimeUnit.MILLISECONDS.toNanos(received.load().pacingIntervalMillis());
+  }
+
+  int getPeerLoadPercent() {
+    return received.load().loopLoadPercent();
   }
 
   int computeSpareLeadershipCount(long nowNanos) {

@@ -97,7 +97,8 @@ public final class Heartbeats {
     getLink(successorId).reserveLeadership(nowNanos);
     if (reason == TransferReason.OVERLOAD) {
       capacity.recordShedding(nowNanos);
-    } else if (reason == TransferReason.SLOW_LOOKUP) {
+    }
+    if (reason == TransferReason.OVERLOAD || reason == TransferReason.SLOW_LOOKUP) {
       backoff.recordSlowness(nowNanos);
     }
   }
@@ -116,6 +117,7 @@ public final class Heartbeats {
   }
 
   public void onTick(long nowNanos, long latenessNanos) {
+    capacity.onTick(nowNanos);
     roundTrips.recordLoopState(latenessNanos, capacity.isSaturated());
     detectPacketLoss(nowNanos);
     isColderThanPeers =
@@ -186,7 +188,7 @@ public final class Heartbeats {
               walPeakMillis,
               isRecovering || isColderThanPeers || backoff.isActive(nowNanos),
               isWarmingUp,
-              capacity.computeSpareCount(nowNanos),
+              capacity,
               pacingIntervalNanos,
               nowNanos),
           link.peerId);

@@ -8,7 +8,16 @@ import java.util.concurrent.TimeUnit;
  */
 final class LeadershipCapacity {
   /** Pacing holds a loop's load below this for as long as it can. */
-  private static final double SATURATED_LOAD = 0.9;
+  private static final int SATURATED_PERCENT = 90;
+
+  /** Smaller differences between two loops are noise, or would be reversed by a few transfers. */
+  private static final int MIN_DIFFERENCE_PERCENT = 15;
+
+  /** A shorter saturation is a burst, or the end of a stall. */
+  private static final long MIN_SATURATION_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** Keeps a busy partition from moving back and forth. */
+  private static final long SHEDDING_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private static final long SLOW_LOOKUP_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -19,8 +28,10 @@ final class LeadershipCapacity {
 
   private int replicaCount;
   private int leaderCount;
-  private boolean isSaturated;
-  private long slowLookupExpiryNanos = Long.MIN_VALUE;
+  private int loadPercent;
+  private long unsaturatedNanos;
+  // Until then, slow lookups or the shard's own transfers show that it has no spare capacity.
+  private long exhaustionEndNanos = Long.MIN_VALUE;
   private long nextSheddingNanos = Long.MIN_VALUE;
 
   void addReplicas(int delta) {
@@ -33,20 +44,41 @@ final class LeadershipCapacity {
 
   /** Takes the share of time in which the event loop is not asleep. */
   void setLoopLoad(double load) {
-    isSaturated = load > SATURATED_LOAD;
+    loadPercent = (int) Math.round(100 * load);
+  }
+
+  int getLoadPercent() {
+    return loadPercent;
+  }
+
+  void onTick(long nowNanos) {
+    unsaturatedNanos = isSaturated() ? unsaturatedNanos : nowNanos;
+  }
+
+  /** Returns whether the loop has long been saturated, and a peer's is far less busy. */
+  boolean isBusierThan(int peerLoadPercent, long nowNanos) {
+    return isSaturated()
+        && nowNanos - unsaturatedNanos > MIN_SATURATION_NANOS
+        && peerLoadPercent < loadPercent - MIN_DIFFERENCE_PERCENT;
+  }
+
+  /** Returns whether a peer is near saturation, and far busier than this shard. */
+  boolean isLessBusyThan(int peerLoadPercent) {
+    return peerLoadPercent > SATURATED_PERCENT - MIN_DIFFERENCE_PERCENT
+        && peerLoadPercent > loadPercent + MIN_DIFFERENCE_PERCENT;
   }
 
   boolean isSaturated() {
-    return isSaturated;
+    return loadPercent > SATURATED_PERCENT;
   }
 
   void recordSlowLookup(long nowNanos) {
-    slowLookupExpiryNanos = nowNanos + SLOW_LOOKUP_RETENTION_NANOS;
+    exhaustionEndNanos = Math.max(exhaustionEndNanos, nowNanos + SLOW_LOOKUP_RETENTION_NANOS);
   }
 
   /** The limit is half of the replicas, which each survivor of three nodes must lead anyway. */
   int computeSpareCount(long nowNanos) {
-    return isSaturated || nowNanos < slowLookupExpiryNanos
+    return isSaturated() || nowNanos < exhaustionEndNanos
         ? 0
         : Math.max(0, Math.ceilDiv(replicaCount, 2) - leaderCount);
   }
@@ -56,6 +88,7 @@ final class LeadershipCapacity {
   }
 
   void recordShedding(long nowNanos) {
+    exhaustionEndNanos = nowNanos + SHEDDING_RETENTION_NANOS;
     nextSheddingNanos = nowNanos + SHEDDING_NANOS / Math.ceilDiv(replicaCount, REPLICAS_PER_GROUP);
   }
 }

@@ -29,20 +29,20 @@ final class LeadershipPolicy {
     int bestRank = Integer.MAX_VALUE;
     for (FollowerProgress follower : leadership.getFollowers()) {
       int rank = target.getRank(follower.nodeId);
+      // A move cannot end while the leaving voter leads.
+      boolean isLeaving = !target.voters().contains(leaderId);
+      boolean isPreferred =
+          rank < target.getRank(leaderId)
+              && leadership.allowsPreferredTransfer(nowNanos)
+              && (isLeaving
+                  || !host.getHeartbeats().getCapacity().isLessBusyThan(follower.getLoadPercent()));
       TransferReason reason =
-          findReason(
-              host.getHeartbeats(),
-              impairment,
-              follower,
-              rank < target.getRank(leaderId) && leadership.allowsPreferredTransfer(nowNanos),
-              nowNanos);
+          findReason(host.getHeartbeats(), impairment, follower, isPreferred, nowNanos);
       if (reason == null) {
         continue;
       }
-      // A node's own partitions need no spare capacity, and a move must end.
-      boolean isPlaced =
-          reason == TransferReason.PREFERRED_LEADER
-              && (rank == 0 || !target.voters().contains(leaderId));
+      // A node's own partitions need no spare capacity.
+      boolean isPlaced = reason == TransferReason.PREFERRED_LEADER && (rank == 0 || isLeaving);
       if (!isPlaced && !follower.hasSpareCapacity(nowNanos)) {
         if (reason.needsSpareCapacity()) {
           continue;
@@ -50,9 +50,7 @@ final class LeadershipPolicy {
         rank += target.voters().size() + 1;
       }
       // A pair commits over its one link, whichever end leads.
-      boolean isForRoundTrips =
-          reason == TransferReason.FASTER_LINK || reason == TransferReason.OVERLOAD;
-      if (!(isForRoundTrips && log.getMembership().isPair())
+      if (!(reason == TransferReason.FASTER_LINK && log.getMembership().isPair())
           && log.getMembership().isVoter(follower.nodeId)
           && isWalFastEnough(follower, reason, host, target)
           && Reconfiguration.isCaughtUp(follower, leadership, log)
@@ -97,12 +95,12 @@ final class LeadershipPolicy {
     if (isPreferred && nowNanos - follower.getStableSinceNanos() > PREFERRED_LEADER_STABLE_NANOS) {
       return TransferReason.PREFERRED_LEADER;
     }
-    if (!follower.hasFasterLink()) {
-      return null;
-    }
-    if (!heartbeats.isOverloaded()) {
+    if (follower.hasFasterLink() && !heartbeats.isOverloaded()) {
       return TransferReason.FASTER_LINK;
     }
-    return heartbeats.getCapacity().allowsShedding(nowNanos) ? TransferReason.OVERLOAD : null;
+    LeadershipCapacity capacity = heartbeats.getCapacity();
+    boolean isOverloaded =
+        follower.hasFasterLink() || capacity.isBusierThan(follower.getLoadPercent(), nowNanos);
+    return isOverloaded && capacity.allowsShedding(nowNanos) ? TransferReason.OVERLOAD : null;
   }
 }

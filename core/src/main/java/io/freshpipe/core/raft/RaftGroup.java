@@ -601,7 +601,8 @@ public final class RaftGroup {
 
     @Override
     public int getStaggerCount() {
-      return planner.getTarget().getRank(nodeId) + (isEligible() ? 0 : INELIGIBLE_RANK_PENALTY);
+      boolean isFit = isEligible() && !host.getHeartbeats().getCapacity().isSaturated();
+      return planner.getTarget().getRank(nodeId) + (isFit ? 0 : INELIGIBLE_RANK_PENALTY);
     }
 
     @Override

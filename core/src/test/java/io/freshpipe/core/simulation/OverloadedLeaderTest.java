@@ -48,6 +48,47 @@ final class OverloadedLeaderTest {
     }
   }
 
+  @Test
+  void saturatedNodeYieldsOnlyToLessBusyPeersUntilItHasRecovered() {
+    try (DirectedCluster test = new DirectedCluster(3, PARTITION_COUNT)) {
+      test.timeline.runFor(5 * SECOND);
+
+      setLoopLoads(test, 1, 0.88, 0.88);
+      test.timeline.runFor(20 * SECOND);
+      assertThat(countLeaderships(test, 1)).isEqualTo(20);
+
+      setLoopLoads(test, 1, 0.6, 0.6);
+      test.timeline.runFor(20 * SECOND);
+      assertThat(countLeaderships(test, 1)).isZero();
+      // The metadata group moves too, and none moves twice.
+      assertThat(getTransferCounts(test, 1).get(TransferReason.OVERLOAD)).isBetween(20L, 21L);
+
+      setLoopLoads(test, 0.6, 0.6, 0.6);
+      test.timeline.runFor(5 * SECOND);
+      assertThat(countLeaderships(test, 1)).isEqualTo(20);
+    }
+  }
+
+  @Test
+  void saturatedSurvivorOfACrashTakesNoLeadership() {
+    try (DirectedCluster test = new DirectedCluster(3, PARTITION_COUNT)) {
+      test.timeline.runFor(5 * SECOND);
+      setLoopLoads(test, 1, 0.6, 0.6);
+      test.timeline.runFor(2 * SECOND);
+
+      test.cluster.getMachines().getLast().killProcess();
+      test.timeline.runFor(SECOND);
+
+      assertThat(countLeaderships(test, 2)).isEqualTo(40);
+    }
+  }
+
+  private static void setLoopLoads(DirectedCluster test, double... loads) {
+    for (int i = 0; i < loads.length; i++) {
+      test.cluster.findProcess(i + 1).getClock().setLoopLoad(loads[i]);
+    }
+  }
+
   /** Lets the node's loop run only every 60 ms. */
   private static void overloadNode(DirectedCluster test, int nodeId, long durationNanos) {
     SimulatedProcess process = test.cluster.findProcess(nodeId);
