@@ -31,3 +31,12 @@ An erasure was `COMPLETE` while noncurrent versions had the key, since a deletio
 The sweep spares every key that a manifest or a backup names, since its version may be the only copy after a mistaken deletion.
 A bucket counts as versioned once an answer has a version id or a delete marker, so other buckets need no new permission.
 A test on SeaweedFS 4.18 found that it lists an object from before versioning as current, even under a delete marker. So a key with a current marker has no current version, whatever the listing says.
+
+## Addresses, proxies and files
+
+| symptom | cause | choice |
+| --- | --- | --- |
+| Writes failed for 20 s after a node returned with a new address. | The JVM caches a lookup for 30 s, and a failed one for 10 s. | 1 s for both, with stale addresses while lookups fail. The cache belongs to the JVM, so a Java client's owner must set it. |
+| The dashboard's lookup was a 403 behind nginx. | `Origin` was compared with the replaced `Host`. | The browser's `Sec-Fetch-Site: same-origin` suffices. Without it, the error names `Host`. |
+| A bzip2 or Avro file "had no header row". | Whatever was not recognized was CSV. | A table of magic numbers. |
+| `--decimal-mark comma` left a label as text. | Only the id, time and keys passed the import's parser. | A column's type is inferred under both marks, which also gives a warning without the option. |

@@ -106,6 +106,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    AddressCache.configureLifetimes();
     // Inspecting the other commands would add half a second to a node's restart.
     boolean isNode = arguments.length > 0 && arguments[0].equals("node");
     CommandLine commandLine = createCommandLine(isNode ? List.of(NodeCommand.class) : COMMANDS);

@@ -99,6 +99,11 @@ public final class LabelReader {
     return isPointDecimal;
   }
 
+  /** Returns whether the options say that 1,250 is 1.25, and no export's marker contradicts. */
+  public boolean isCommaDecimal() {
+    return options.decimalMark == InputOptions.DecimalMark.COMMA && !isPointDecimal;
+  }
+
   /** Returns those of {@code names} that are not the event's id, its time or a key. */
   public static List<String> listOtherNames(StreamSchema stream, Collection<String> names) {
     Map<String, String> columns = new LinkedHashMap<>();

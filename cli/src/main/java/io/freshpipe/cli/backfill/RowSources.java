@@ -67,10 +67,7 @@ final class RowSources {
       if (startsWith(input, GZIP_MAGIC)) {
         input = new BufferedInputStream(GzipMembers.openGzip(input), BUFFER_SIZE);
       }
-      if (startsWith(input, "PK\u0003\u0004")) {
-        throw new IOException(
-            "this is a ZIP archive or a workbook; extract it, or save the sheet as CSV");
-      }
+      UnsupportedFormats.checkFormat(input);
       DoubleSupplier progress =
           () -> size == 0 ? 0 : Math.min(1, (double) counter.byteCount / size);
       return openText(file, input, progress);

@@ -145,10 +145,15 @@ final class LabelColumns {
       if (parquetColumnsByName.containsKey(name)) {
         continue;
       }
-      String sqlType = type.inferSqlType(isPointDecimal);
-      if (!sqlType.equals(type.inferSqlType(true))) {
+      String sqlType =
+          reader.isCommaDecimal() ? type.inferCommaSqlType() : type.inferSqlType(isPointDecimal);
+      if (!reader.isCommaDecimal() && !sqlType.equals(type.inferSqlType(true))) {
         warningSink.accept(
             "column '%s' stays text, since the point in its numbers may group thousands; pass --decimal-mark point if it does not"
+                .formatted(name));
+      } else if (!isPointDecimal && !sqlType.equals(type.inferCommaSqlType())) {
+        warningSink.accept(
+            "column '%s' stays text; pass --decimal-mark comma if it has numbers with a decimal comma"
                 .formatted(name));
       }
       String outputName = renameColumn(name);
@@ -172,7 +177,12 @@ final class LabelColumns {
     if (type.hasNestedValue() && format == OutputFile.Format.PARQUET) {
       return createNestedColumn(name, json);
     }
-    String value = "nullif(%s, '')::%s".formatted(text, sqlType);
+    String number =
+        reader.isCommaDecimal()
+            ? "if(starts_with(%1$s, '\"'), %2$s, %1$s)"
+                .formatted(cell, LabelType.formatCommaConversion(cell + "[2:]"))
+            : text;
+    String value = "nullif(%s, '')::%s".formatted(number, sqlType);
     // Codes such as 13.1 and 13.10 must stay distinct.
     boolean isText =
         sqlType.matches("JSON|VARCHAR")

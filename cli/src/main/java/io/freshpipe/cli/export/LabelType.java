@@ -17,6 +17,8 @@ final class LabelType {
       Pattern.compile("-?\\d+(\\.\\d+|(\\.\\d+)?[eE][-+]?\\d{1,3})");
   private static final Pattern NON_FINITE = Pattern.compile("(?i)nan|-?inf(inity)?");
   private static final Pattern GROUPED_THOUSANDS = Pattern.compile("-?[1-9]\\d{0,2}\\.\\d{3}");
+  private static final Pattern COMMA_NUMBER =
+      Pattern.compile("-?([1-9]\\d{0,2}(\\.\\d{3}){1,6}(,\\d+)?|\\d+,\\d+([eE][-+]?\\d+)?)");
   private static final int DOUBLE_PRECISION_BITS = 53;
 
   private enum Kind {
@@ -35,6 +37,8 @@ final class LabelType {
   }
 
   private final Set<Kind> kinds = EnumSet.noneOf(Kind.class);
+  // The same cells, read with a decimal comma.
+  private final Set<Kind> commaKinds = EnumSet.noneOf(Kind.class);
   private boolean isUntyped;
 
   void addCell(LabelCell cell) {
@@ -42,9 +46,28 @@ final class LabelType {
     isUntyped |= isUntypedCell;
     if (cell.form() == LabelCell.Form.STRING) {
       kinds.add(Kind.TEXT);
+      commaKinds.add(Kind.TEXT);
     } else if (!cell.text().isEmpty()) {
-      kinds.add(classifyText(cell.text(), isUntypedCell));
+      Kind kind = classifyText(cell.text(), isUntypedCell);
+      kinds.add(kind);
+      if (isUntypedCell
+          && (kind == Kind.TEXT || kind == Kind.AMBIGUOUS_NUMBER)
+          && COMMA_NUMBER.matcher(cell.text()).matches()) {
+        kind = classifyText(cell.text().replace(".", "").replace(',', '.'), true);
+      }
+      commaKinds.add(kind);
     }
+  }
+
+  /** Returns the type of the cells after {@link #formatCommaConversion}. */
+  String inferCommaSqlType() {
+    return inferSqlType(commaKinds, true);
+  }
+
+  /** Returns SQL that gives the untyped {@code text} a decimal point instead of a comma. */
+  static String formatCommaConversion(String text) {
+    return "if(regexp_full_match(%1$s, '%2$s'), replace(replace(%1$s, '.', ''), ',', '.'), %1$s)"
+        .formatted(text, COMMA_NUMBER.pattern());
   }
 
   boolean isUntyped() {
@@ -62,6 +85,10 @@ final class LabelType {
 
   /** Returns {@code JSON} for JSON values that have no common scalar type. */
   String inferSqlType(boolean isPointDecimal) {
+    return inferSqlType(kinds, isPointDecimal);
+  }
+
+  private String inferSqlType(Set<Kind> kinds, boolean isPointDecimal) {
     if (kinds.isEmpty()) {
       return "VARCHAR";
     }

@@ -270,6 +270,18 @@ class FileCommandsIntegrationTest {
   }
 
   @Test
+  void labelsTakeADecimalComma() throws Exception {
+    String text =
+        "%1$s,loss,count,note\n%2$s,\"1.250,5\",1.250,\"1,5\"\n%2$s,\"0,125\",7,\"a,b\"\n"
+            .formatted(CSV_HEADER, CSV_ROW);
+    String labels = fixture.writeFile("labels.csv", text);
+
+    assertThat(formatColumns(buildRows(labels, "--decimal-mark", "comma"), "loss", "count", "note"))
+        .isEqualTo("[1250.5, 0.125] [1250, 7] ['1,5', 'a,b']");
+    assertThat(formatColumns(buildRows(labels), "loss")).isEqualTo("['1.250,5', '0,125']");
+  }
+
+  @Test
   void labelFileMayHaveNoRows() throws Exception {
     assertThat(buildRows(fixture.writeFile("empty.jsonl", ""))).isEmpty();
     String labels = fixture.writeFile("empty.csv", CSV_HEADER + ",is_fraud\n");

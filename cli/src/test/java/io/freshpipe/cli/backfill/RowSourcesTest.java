@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -269,6 +270,21 @@ final class RowSourcesTest {
     byte[] bytes = Files.readAllBytes(file);
     Files.write(file, Arrays.copyOf(bytes, bytes.length - 10));
     assertThatThrownBy(() -> readFile(file)).isInstanceOf(IOException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "425a6839314159265359, bzip2",
+    "28b52ffd0458, zstd",
+    "fd377a585a0000, xz",
+    "4f626a010416, Avro",
+    "4f52430a06, ORC",
+    "504b0304, ZIP"
+  })
+  void unsupportedFormatIsNamed(String magic, String expectedName) throws IOException {
+    Path file = Files.write(directory.resolve("input"), HexFormat.of().parseHex(magic));
+
+    assertThatThrownBy(() -> readFile(file)).hasMessageContaining(expectedName);
   }
 
   @ParameterizedTest
