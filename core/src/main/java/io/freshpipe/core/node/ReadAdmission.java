@@ -61,6 +61,9 @@ final class ReadAdmission {
         || code == ErrorCode.THROTTLED) {
       counter.addReads(1, 1, message, nowNanos);
     }
+    if (code == ErrorCode.THROTTLED) {
+      throttledCount.incrementAndGet();
+    }
   }
 
   /** Records that a write has left the event loop's queue after {@code newDelayNanos}. */

@@ -225,7 +225,6 @@ final class ReadQueue implements ReadHandler {
   }
 
   private void fail(QueuedRead read, ErrorCode code, String message) {
-    context.getReadAdmission().recordRefusal(code, message, context.getNowNanos());
     read.reply.accept(context.createReadFailure(read.request, code, stages.getLeaderId(), message));
   }
 }

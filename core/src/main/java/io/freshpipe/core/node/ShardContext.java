@@ -397,9 +397,7 @@ final class ShardContext implements PartitionHost, ServingHost {
 
   /** Returns the failure of a read, which has the loop's load. */
   Response createReadFailure(Request.Read read, ErrorCode code, int leaderId, String message) {
-    if (code == ErrorCode.THROTTLED) {
-      readAdmission.getThrottledCount().incrementAndGet();
-    }
+    readAdmission.recordRefusal(code, message, getNowNanos());
     return new Response.Failure(
         read.requestId(), code, leaderId, getMetadataVersion(), message, getLoadPercent());
   }
