@@ -66,6 +66,24 @@ class BacklogTest {
   }
 
   @Test
+  void burstOfCurrentEventsYieldsToTheDelayThatItCauses() {
+    List<WriteResult> results = writeCurrentEvents(EVENT_COUNT);
+    // The first 4,096 events pass unpaced.
+    test.waitUntil(() -> getOffset(1) >= 4096);
+    assertThat(getOffset(1)).isLessThan(5000);
+    delayLoopForEachRecord(getOffset(1));
+
+    while (results.isEmpty()) {
+      List<WriteResult> otherResults = writeCurrentEvent("other");
+      test.timeline.runFor(150 * MILLISECOND);
+      assertThat(otherResults).as("the same client's event for another key").isNotEmpty();
+    }
+
+    assertThat(maxPauseNanos).isLessThan(40 * MILLISECOND);
+    assertAcceptedInOrder(results);
+  }
+
+  @Test
   void eventWaitsOnlyForTheBacklogOfItsOwnProducer() {
     delayLoopForEachRecord(0);
     List<WriteResult> results = writeBacklog(WriteOptions.DEFAULT.withProducer("lagging"));
@@ -182,6 +200,13 @@ class BacklogTest {
             .mapToObj(i -> createEvent("c-" + i % KEY_COUNT, 600_000 - 25 * i))
             .toList(),
         options);
+  }
+
+  private List<WriteResult> writeCurrentEvents(int eventCount) {
+    return test.startWrite(
+        client,
+        "payments",
+        IntStream.range(0, eventCount).mapToObj(i -> createEvent("c-" + i % KEY_COUNT, 0)).toList());
   }
 
   private List<WriteResult> writeCurrentEvent(String key) {

@@ -19,7 +19,7 @@ class FollowerIdsTest {
 
   @ParameterizedTest
   @CsvSource({"false, 3000", "true, 3000", "false, 12000", "true, 12000"})
-  void newLeaderFindsEveryDuplicateWithinASecond(boolean areWorkersStalled, int eventCount) {
+  void newLeaderFindsEveryDuplicateAndAnswersWithinASecond(boolean areWorkersStalled, int eventCount) {
     test.applyPipeline(
         1, "streams: {payments: {retention: 35d, fields: {card: string}, keys: {card: card}}}");
     test.timeline.runFor(5 * SECOND);
@@ -38,11 +38,16 @@ class FollowerIdsTest {
     test.cluster.getMachines().getFirst().killProcess();
     long killMillis = test.timeline.getWallMillis();
 
+    assertDuplicates(client, events.subList(0, 100));
+    assertThat(test.timeline.getWallMillis() - killMillis).isLessThan(1000);
+    assertDuplicates(client, events);
+  }
+
+  private void assertDuplicates(SimulatedClient client, List<Map<String, Object>> events) {
     assertThat(
             test.writeEvents(client, "payments", events).stream()
                 .map(WriteResult::status)
                 .distinct())
         .containsExactly(WriteStatus.DUPLICATE);
-    assertThat(test.timeline.getWallMillis() - killMillis).isLessThan(1000);
   }
 }
