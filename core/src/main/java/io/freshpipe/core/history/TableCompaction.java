@@ -4,6 +4,7 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.TableSchema;
 import io.freshpipe.protocol.rejected.RejectedFormat;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,9 @@ record TableCompaction(Catalog catalog, long settledTime, List<SegmentRange> lat
   boolean isDue(SegmentRange range, Coverage coverage, Predicate<Segment> isReadable) {
     SegmentSummary summary = range.getSegment().getSummary();
     List<SectionSummary> sections = listTableSections(range);
+    if (sections.isEmpty()) {
+      return false;
+    }
     long recordCount = sections.stream().mapToLong(SectionSummary::recordCount).sum();
     if (recordCount < MIN_RECORD_COUNT
         || recordCount * MIN_SHARE_DIVISOR < summary.getRecordCount()
@@ -106,8 +110,13 @@ record TableCompaction(Catalog catalog, long settledTime, List<SegmentRange> lat
   }
 
   private List<SectionSummary> listTableSections(SegmentRange range) {
-    return range.getSegment().getSummary().sections().stream()
-        .filter(section -> findTable(section.sectionId()) != null)
-        .toList();
+    // Each search for rewrites calls this for every range of its window, on the event loop.
+    List<SectionSummary> sections = new ArrayList<>(0);
+    for (SectionSummary section : range.getSegment().getSummary().sections()) {
+      if (findTable(section.sectionId()) != null) {
+        sections.add(section);
+      }
+    }
+    return sections;
   }
 }

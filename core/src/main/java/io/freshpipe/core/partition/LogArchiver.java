@@ -233,6 +233,16 @@ final class LogArchiver {
   }
 
   private void onSealed(IndexedWatermark mark) {
+    if (mark.getOffset() <= sealedMark.getOffset()
+        || mark.getOffset() > log.getMark().getOffset()) {
+      throw new IllegalStateException(
+          "partition %d: a seal ends at offset %d, but the sealed offset is %d and the published offset %d"
+              .formatted(
+                  log.getGroup().getGroupId(),
+                  mark.getOffset(),
+                  sealedMark.getOffset(),
+                  log.getMark().getOffset()));
+    }
     previousSealedMark = sealedMark;
     sealedNanos = host.getNowNanos();
     endSeal();

@@ -4,6 +4,7 @@ import static io.freshpipe.protocol.record.RecordTimes.MAX_ORDER_LEAD_MILLIS;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import java.util.Arrays;
 
 /**
  * Consecutive records of a partition: the payload of one log entry. Offsets count records and start
@@ -105,7 +106,7 @@ public record RecordBatch(
       ByteWriter records) {
     ByteWriter tags = options.batchTags;
     boolean hasOrderCap = options.lagMillis > 0 || options.orderLeadMillis != MAX_ORDER_LEAD_MILLIS;
-    ByteWriter writer = new ByteWriter(records.getSize() + tags.getSize() + 32);
+    ByteWriter writer = new ByteWriter(tags.getSize() + 48);
     writer.writeVarLong(firstOffset);
     writer.writeVarLong(recordCount);
     writer.writeVarLong(logAppendTime);
@@ -126,8 +127,9 @@ public record RecordBatch(
       writer.writeVarLong(options.lagMillis);
     }
     writer.writeRaw(tags.getArray(), 0, tags.getSize());
-    writer.writeRaw(records.getArray(), 0, records.getSize());
-    return decode(writer.toByteArray());
+    byte[] payload = Arrays.copyOf(writer.getArray(), writer.getSize() + records.getSize());
+    System.arraycopy(records.getArray(), 0, payload, writer.getSize(), records.getSize());
+    return decode(payload);
   }
 
   public static RecordBatch decode(byte[] payload) {
