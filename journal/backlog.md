@@ -41,3 +41,24 @@ where [48 of 135 had failed](bug-late-events-block-other-producers.md). Their 5 
 A gateway kept one order for each key across all of its producers, so a current event waited up to 3.7 s behind another producer's backlog. No promise needs that order.
 A write now names its producer: an HTTP request, a Kafka producer's host and `client.id`, or a topic's reader. Only that producer's later records wait.
 A Kafka connection would be too narrow, since a producer that reconnects may still have a write in progress.
+
+## A burst of current events
+
+One producer sent 50,000 current events every 5 s, a rate far below capacity. Each request kept all three loops busy for about half a second, and decisions with `write` waited behind its entries.
+An independent tester (a model) found 9% of other clients' decisions late. Only age made a backlog, although the pacing does not depend on it.
+
+| option | assessment |
+| --- | --- |
+| A limit for each call | It misses a loop of single writes, and would pace a producer whose steady traffic comes in large calls. Not built. |
+| The leader counts each connection's records | A gateway shares its connections among producers, and a leader of a large cluster sees little of a burst. Not built. |
+| **The client marks what exceeds its own recent rate** | Chosen. It allows 4,096 events plus half a second of that rate at once, and then four times the rate. |
+
+The recent rate counts only unmarked events. So a rare burst never raises it, while a steady producer's grows until nothing is marked.
+
+| CPUs of the nodes | build | late beside requests of 50,000; p99 | late beside requests of 500; p99 |
+| --- | --- | --- | --- |
+| 4 | after | 0.0%; 52 ms | 0.0%; 31 ms |
+| 2, saturated | before | 35%; 1,008 ms | 0.3%; 89 ms |
+| 2, saturated | after | 9%; 201 ms | 74%; 1,004 ms |
+
+Each row is one run. In the last, the nodes were still overloaded from their cold start during the small requests, of which no event is marked.

@@ -206,7 +206,9 @@ class BacklogTest {
     return test.startWrite(
         client,
         "payments",
-        IntStream.range(0, eventCount).mapToObj(i -> createEvent("c-" + i % KEY_COUNT, 0)).toList());
+        IntStream.range(0, eventCount)
+            .mapToObj(i -> createEvent("c-" + i % KEY_COUNT, 0))
+            .toList());
   }
 
   private List<WriteResult> writeCurrentEvent(String key) {

@@ -26,7 +26,8 @@ class FollowerIdsTest {
 
   @ParameterizedTest
   @CsvSource({"false, 3000", "true, 3000", "false, 12000", "true, 12000"})
-  void newLeaderFindsEveryDuplicateAndAnswersWithinASecond(boolean areWorkersStalled, int eventCount) {
+  void newLeaderFindsEveryDuplicateAndAnswersWithinASecond(
+      boolean areWorkersStalled, int eventCount) {
     test.applyPipeline(1, PIPELINE);
     test.timeline.runFor(5 * SECOND);
     SimulatedClient client = test.connectClient();
