@@ -14,6 +14,7 @@ import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -31,6 +32,7 @@ import io.freshpipe.server.http.GatewayClients;
 import io.freshpipe.server.http.HttpServer;
 import io.freshpipe.server.http.NodeGateway;
 import io.freshpipe.server.kafka.ClientBackend;
+import io.freshpipe.server.kafka.KafkaAuthenticator;
 import io.freshpipe.server.kafka.KafkaLimits;
 import io.freshpipe.server.kafka.KafkaMetrics;
 import io.freshpipe.server.kafka.KafkaServer;
@@ -53,7 +55,6 @@ import io.freshpipe.server.process.WorkerPool;
 import io.freshpipe.server.security.NodeSecurity;
 import io.freshpipe.server.security.NodeTls;
 import io.freshpipe.server.security.RevokedNodes;
-import io.freshpipe.server.security.Role;
 import io.freshpipe.server.security.TokenStore;
 import io.freshpipe.server.topic.TopicReaders;
 import io.netty.channel.EventLoop;
@@ -206,6 +207,7 @@ public final class NodeServer {
         getListenAddress(endpoint.getClientPort()),
         config.clusterId(),
         security,
+        this::getCatalog,
         node.getHeapBudget(),
         clientLoop -> createRequestHandler(loops, clientLoop, client));
     RekeyCopier copier =
@@ -289,6 +291,11 @@ public final class NodeServer {
     }
   }
 
+  private Catalog getCatalog() {
+    ClusterMetadata metadata = publishedMetadata;
+    return metadata == null ? Catalog.EMPTY : metadata.catalog();
+  }
+
   private ClientBackend startKafkaServer(
       NodeGateway gateway,
       FreshpipeClient client,
@@ -309,7 +316,7 @@ public final class NodeServer {
         new KafkaServer(
             getListenAddress(config.endpoint().getKafkaPort()),
             backend,
-            token -> security.authenticator().findRefusal(token, Role.WRITE),
+            KafkaAuthenticator.wrap(security.authenticator()),
             security.transport()::acceptPublicConnection,
             KafkaLimits.DEFAULT.withMaxBufferedBytes(
                 (int) node.getHeapBudget().getBytes(HeapShare.KAFKA_REQUESTS)));

@@ -16,6 +16,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -62,7 +63,10 @@ public final class ClusterSecrets {
             TOKENS_FILE));
   }
 
-  /** Generates the authority, and one token for each role. It never replaces an authority. */
+  /**
+   * Generates the authority, and one token for each role but {@code deploy}. It never replaces an
+   * authority.
+   */
   public void generateSecrets(String clusterId) throws IOException {
     if (Files.exists(getCaFile()) || Files.exists(getCaKeyFile())) {
       throw new CommandException(
@@ -72,7 +76,7 @@ public final class ClusterSecrets {
     writeFile(getCaKeyFile(), authority.key(), SECRET_MODE);
     writeFile(getCaFile(), authority.certificate(), PUBLIC_MODE);
     writeTokens(TokenFile.EMPTY);
-    for (Role role : Role.values()) {
+    for (Role role : List.of(Role.READ, Role.WRITE, Role.EXPORT, Role.ADMIN)) {
       addToken(role.getName(), List.of(role));
     }
   }
@@ -165,10 +169,17 @@ public final class ClusterSecrets {
 
   /** Generates a token, and returns the file that holds it. */
   public Path addToken(String name, List<Role> roles) throws IOException {
+    return addToken(name, roles, UnaryOperator.identity());
+  }
+
+  /** Like the other overload, with the limits that {@code limiter} sets. */
+  public Path addToken(String name, List<Role> roles, UnaryOperator<TokenFile.Entry> limiter)
+      throws IOException {
     byte[] randomBytes = new byte[TOKEN_BYTES];
     new SecureRandom().nextBytes(randomBytes);
     String token = "fp_" + Base64.getUrlEncoder().withoutPadding().encodeToString(randomBytes);
-    TokenFile tokens = readTokens().withToken(name, roles, token);
+    TokenFile tokens =
+        readTokens().withToken(limiter.apply(TokenFile.Entry.create(name, roles, token)));
     writeFile(getTokenFile(name), token + "\n", SECRET_MODE);
     writeTokens(tokens);
     return getTokenFile(name);

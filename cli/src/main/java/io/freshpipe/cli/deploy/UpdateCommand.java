@@ -1,9 +1,12 @@
 package io.freshpipe.cli.deploy;
 
+import io.freshpipe.cli.CommandException;
 import io.freshpipe.core.control.NodeRole;
+import io.freshpipe.core.pipeline.DurationParser;
 import io.freshpipe.server.security.Role;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -151,12 +154,48 @@ abstract class UpdateCommand implements Callable<Integer> {
         paramLabel = "ROLE",
         split = ",",
         required = true,
-        description = "Any of read, write and admin.")
+        description = "Any of read, write, export, deploy and admin.")
     List<Role> roles;
+
+    @Option(
+        names = "--names",
+        paramLabel = "PATTERN",
+        split = ",",
+        description = "The only streams, tables and views that it may use, such as 'fraud_*'.")
+    @Nullable List<String> names;
+
+    @Option(
+        names = "--expires-in",
+        paramLabel = "DURATION",
+        description = "How long it is valid, such as 90d. By default it does not expire.")
+    @Nullable String lifetime;
+
+    @Option(
+        names = "--max-requests-per-second",
+        paramLabel = "COUNT",
+        description = "The limit on its requests to each node.")
+    @Nullable Integer maxRequestsPerSecond;
 
     @Override
     String updateFiles(ClusterSecrets secrets) throws IOException {
-      return "The token is in " + secrets.addToken(name, roles) + "." + COPY_TOKENS;
+      Instant expiryTime = lifetime == null ? null : computeExpiryTime(lifetime);
+      Path file =
+          secrets.addToken(
+              name, roles, entry -> entry.withLimits(names, expiryTime, maxRequestsPerSecond));
+      return "The token is in "
+          + file
+          + (expiryTime == null ? "" : ", and expires at " + expiryTime)
+          + "."
+          + COPY_TOKENS;
+    }
+
+    private static Instant computeExpiryTime(String lifetime) {
+      try {
+        return Instant.ofEpochMilli(
+            System.currentTimeMillis() + DurationParser.parseMillis(lifetime));
+      } catch (IllegalArgumentException e) {
+        throw new CommandException("--expires-in: " + e.getMessage());
+      }
     }
   }
 

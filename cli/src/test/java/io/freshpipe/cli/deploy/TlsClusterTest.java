@@ -26,23 +26,14 @@ import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.rejected.RejectedQuery;
 import io.freshpipe.server.security.Role;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.Socket;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.stream.Stream;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -103,7 +94,7 @@ class TlsClusterTest {
   void adminActionsNeedTheRoleAndAreLogged() throws IOException {
     assertThat(runCommand("write", "drop", "cards", "1"))
         .startsWith("1 ")
-        .contains("lacks the role 'admin'");
+        .contains("lacks the role 'deploy'");
     assertThat(Path.of(cluster.getNode(1).logFile()))
         .content()
         .containsPattern("token=admin .* uri=/v1/pipeline\\S* outcome=200")
@@ -293,26 +284,7 @@ class TlsClusterTest {
   }
 
   private static void produceEvent(String tokenName, String event) throws Exception {
-    Map<String, Object> config =
-        Map.of(
-            "bootstrap.servers",
-            cluster.getNode(2).kafkaAddress(),
-            "security.protocol",
-            "SASL_SSL",
-            "sasl.mechanism",
-            "PLAIN",
-            "sasl.jaas.config",
-            "org.apache.kafka.common.security.plain.PlainLoginModule required username=\"app\" password=\""
-                + Files.readString(secrets.getTokenFile(tokenName)).strip()
-                + "\";",
-            "ssl.truststore.type",
-            "PEM",
-            "ssl.truststore.location",
-            secrets.getCaFile().toString());
-    try (var producer =
-        new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
-      producer.send(new ProducerRecord<>("payments", event)).get();
-    }
+    new TokenHolder(cluster, tokenName).produceEvents("payments", event);
   }
 
   private static String readCount(String key) throws Exception {
@@ -326,38 +298,13 @@ class TlsClusterTest {
   }
 
   private static String sendRequest(LocalNode node, String path, String body) throws Exception {
-    Credentials credentials = secrets.readCredentials("read");
-    URI uri = URI.create(node.httpUrl() + path);
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(uri).header("Authorization", credentials.createAuthorization(uri));
-    try (HttpClient http =
-        HttpClient.newBuilder().sslContext(credentials.createHttpsContext()).build()) {
-      return http.send(
-              (body == null ? request : request.POST(HttpRequest.BodyPublishers.ofString(body)))
-                  .build(),
-              HttpResponse.BodyHandlers.ofString())
-          .body();
-    }
+    return new TokenHolder(cluster, "read")
+        .sendRequest(node, body == null ? "GET" : "POST", path, body == null ? "" : body)
+        .body();
   }
 
-  /** Returns the exit code, a space and the output. */
   private static String runCommand(String tokenName, String... arguments) throws IOException {
-    StringWriter output = new StringWriter();
-    PrintWriter writer = new PrintWriter(output, true);
-    Stream<String> options =
-        Stream.of(
-            "--url",
-            cluster.getNode(1).httpUrl(),
-            "--ca-file",
-            secrets.getCaFile().toString(),
-            "--token-file",
-            secrets.getTokenFile(tokenName).toString());
-    return Main.createCommandLine()
-            .setOut(writer)
-            .setErr(writer)
-            .execute(Stream.concat(Stream.of(arguments), options).toArray(String[]::new))
-        + " "
-        + output;
+    return new TokenHolder(cluster, tokenName).runCommand(arguments);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.freshpipe.core.control;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.freshpipe.core.topic.TopicKey;
+import java.util.List;
 
 /** An operator's change to the cluster metadata. Any node accepts one. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
@@ -13,9 +14,21 @@ public sealed interface AdminCommand {
    * @param rebuild whether new versions replay all features, instead of reusing stored ones
    * @param dryRun whether to report the changes without making them
    * @param force whether a change may delete events
+   * @param allowedNames the patterns of {@code NamePatterns} for all that it may change or use. Any
+   *     pattern needs feature level 5
    */
-  record Apply(String yaml, long maxRate, boolean rebuild, boolean dryRun, boolean force)
+  record Apply(
+      String yaml,
+      long maxRate,
+      boolean rebuild,
+      boolean dryRun,
+      boolean force,
+      List<String> allowedNames)
       implements AdminCommand {
+    public Apply(String yaml, long maxRate, boolean rebuild, boolean dryRun, boolean force) {
+      this(yaml, maxRate, rebuild, dryRun, force, List.of());
+    }
+
     public Apply(String yaml, long maxRate, boolean rebuild, boolean dryRun) {
       this(yaml, maxRate, rebuild, dryRun, false);
     }

@@ -23,7 +23,9 @@ public record AdminResult(
     /** The current state forbids the command. */
     CONFLICT(2),
     /** The metadata group did not answer in time. The command may still take effect. */
-    UNAVAILABLE(3);
+    UNAVAILABLE(3),
+    /** An apply uses a name that its token may not. It needs feature level 5. */
+    FORBIDDEN(4);
 
     private final int code;
 

@@ -16,6 +16,7 @@ import io.freshpipe.core.pipeline.ApplyOptions;
 import io.freshpipe.core.pipeline.ApplyResult;
 import io.freshpipe.core.pipeline.DefinitionHashes;
 import io.freshpipe.core.pipeline.EvaluationRulesPlanner;
+import io.freshpipe.core.pipeline.NamePatterns;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.core.pipeline.PipelineException;
 import io.freshpipe.core.pipeline.PromotionCheck;
@@ -182,6 +183,13 @@ record CommandEffect(
       return changeNothing(
           Status.CONFLICT,
           "tables need every node on 0.5.0 or later; run 'freshpipe finalize-upgrade' first");
+    }
+    String excludedName = new NamePatterns(apply.allowedNames()).findExcludedName(catalog, applied);
+    if (excludedName != null) {
+      return changeNothing(
+          Status.FORBIDDEN,
+          "the token is limited to the names %s, so it cannot use '%s'"
+              .formatted(apply.allowedNames(), excludedName));
     }
     Catalog newCatalog =
         TopicLoads.updateLoads(

@@ -8,10 +8,14 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +25,25 @@ final class AccessGuard {
   private static final Logger AUDIT_LOGGER = LoggerFactory.getLogger("audit");
   private static final String BEARER_PREFIX = "Bearer ";
   private static final int MAX_LOGGED_URI_LENGTH = 300;
+
+  private static final List<String> NAME_PARAMETERS = List.of("stream", "table", "view");
+
+  /** These show only the cluster's state and the catalog, which every client receives. */
+  private static final Set<String> ROUTES_WITHOUT_DATA =
+      Set.of(
+          "GET /metrics",
+          "GET /v1/ages",
+          "GET /v1/bootstrap",
+          "GET /v1/locate",
+          "GET /v1/pipeline",
+          "GET /v1/sources",
+          "GET /v1/status",
+          "GET /v1/views",
+          "GET /v1/watermarks");
+
+  /** The handlers of these check each name in their body, through {@link ApiRequest#caller}. */
+  private static final Set<String> ROUTES_WITH_NAMES_IN_BODY =
+      Set.of("POST /v1/compare", "POST /v1/context", "POST /v1/explain", "POST /v1/pipeline");
 
   private final Authenticator authenticator;
   private final Map<String, Long> loggedSecondsByRefusal = new ConcurrentHashMap<>();
@@ -59,6 +82,9 @@ final class AccessGuard {
     if (isQuery(method) || template.equals("/v1/context")) {
       return Role.READ;
     }
+    if (template.equals("/v1/pipeline") || template.startsWith("/v1/views/{view}/versions/")) {
+      return Role.DEPLOY;
+    }
     return (method.equals(HttpMethod.POST) && template.startsWith("/v1/streams/{stream}/"))
             || template.startsWith("/v1/tables/{table}/rows")
         ? Role.WRITE
@@ -73,44 +99,82 @@ final class AccessGuard {
   }
 
   /**
-   * Returns {@code match}, with logging if it is an admin action, or throws {@link ApiException}.
+   * Returns the sender of a request whose route its token permits, or throws {@link ApiException}.
    */
-  Router.Match authorizeRequest(HttpRequest request, Router.Match match, Object remoteAddress) {
+  Caller authorizeRequest(HttpRequest request, Router.Match match, Object remoteAddress) {
     // Without a token, no request may take a share of the memory for bodies.
     boolean hasBody =
         HttpUtil.getContentLength(request, 0L) != 0 || HttpUtil.isTransferEncodingChunked(request);
-    if (isPublicRoute(request.method(), match.template()) && !hasBody) {
-      return match;
-    }
+    boolean isPublic = isPublicRoute(request.method(), match.template());
+    Principal principal = isPublic && !hasBody ? Principal.ANONYMOUS : authenticateRequest(request);
+    Caller caller =
+        new Caller(principal, () -> logRefusal(request, match, principal, remoteAddress));
     Role role = findRequiredRole(request.method(), match.template());
-    Principal principal = checkRole(request, match, remoteAddress, role);
-    if (role != Role.ADMIN && role != Role.EXPORT) {
-      return match;
+    if (role != null) {
+      caller.requireRole(role);
+      if (principal.names().isLimited()) {
+        checkNames(caller, request.method(), match);
+      }
     }
-    String action = describeAction(request, match, principal, remoteAddress);
-    return new Router.Match(
-        match.template(),
-        apiRequest -> runLoggedAction(action, match.handler(), apiRequest),
-        match.parameters());
+    return caller;
   }
 
-  /** Throws {@link ApiException} unless the request's token is valid, and has {@code role}. */
-  Principal checkRole(
-      HttpRequest request, Router.Match match, Object remoteAddress, @Nullable Role role) {
-    Principal principal = authenticateRequest(request);
-    String refusal = role == null ? null : principal.findRefusal(role);
-    if (refusal == null) {
-      return principal;
+  /** Runs an authorized request within its token's rate, and logs it if its role requires that. */
+  CompletableFuture<ApiResponse> runRequest(
+      HttpRequest request,
+      Router.Match match,
+      Object remoteAddress,
+      Principal principal,
+      Supplier<ApiRequest> decoder) {
+    if (principal.admitRequest() > 0) {
+      return CompletableFuture.completedFuture(
+          ApiResponse.createError(
+                  HttpResponseStatus.TOO_MANY_REQUESTS, principal.describeRateLimit())
+              .withHeader("retry-after", "1"));
     }
-    if (role == Role.ADMIN || role == Role.EXPORT || recordRefusal(refusal)) {
+    return isAudited(request, match)
+        ? runLoggedAction(
+            describeAction(request, match, principal, remoteAddress),
+            match.handler(),
+            decoder.get())
+        : match.handler().handle(decoder.get());
+  }
+
+  /**
+   * Refuses every route that neither has a name in its path nor is listed here. So a new route is
+   * closed to a token with limited names, until somebody has decided what it shows.
+   */
+  private static void checkNames(Caller caller, HttpMethod method, Router.Match match) {
+    String route = (isQuery(method) ? HttpMethod.GET : method) + " " + match.template();
+    List<String> parameters =
+        NAME_PARAMETERS.stream()
+            .filter(name -> match.template().contains("{" + name + "}"))
+            .toList();
+    if (parameters.isEmpty()
+        && !ROUTES_WITHOUT_DATA.contains(route)
+        && !ROUTES_WITH_NAMES_IN_BODY.contains(route)) {
+      caller.refuseRequest(caller.principal().describeNameLimit(route));
+    }
+    // A match that refuses its query has no parameters, and runs no handler.
+    parameters.stream()
+        .map(match.parameters()::get)
+        .filter(Objects::nonNull)
+        .forEach(caller::requireName);
+  }
+
+  private static boolean isAudited(HttpRequest request, Router.Match match) {
+    Role role = findRequiredRole(request.method(), match.template());
+    return role == Role.ADMIN || role == Role.DEPLOY || role == Role.EXPORT;
+  }
+
+  private void logRefusal(
+      HttpRequest request, Router.Match match, Principal principal, Object remoteAddress) {
+    if (isAudited(request, match)
+        || recordRefusal(
+            principal.name() + " " + findRequiredRole(request.method(), match.template()))) {
       AUDIT_LOGGER.info(
           "{} outcome=forbidden", describeAction(request, match, principal, remoteAddress));
     }
-    throw new ApiException(HttpResponseStatus.FORBIDDEN, refusal);
-  }
-
-  boolean hasRole(HttpRequest request, Role role) {
-    return authenticator.findRefusal(findToken(request), role) == null;
   }
 
   /**
@@ -128,7 +192,7 @@ final class AccessGuard {
     if (principal == null) {
       throw new ApiException(
           HttpResponseStatus.UNAUTHORIZED,
-          Authenticator.describeInvalidToken(token)
+          authenticator.describeInvalidToken(token)
               + "; send 'Authorization: Bearer TOKEN', or set FRESHPIPE_TOKEN for a command");
     }
     return principal;
@@ -162,9 +226,8 @@ final class AccessGuard {
 
   /** Omits what can hold an entity's key: a read's parameters, and a query that no route takes. */
   private static String formatUri(HttpRequest request, Router.Match match) {
-    Role role = findRequiredRole(request.method(), match.template());
     // A match that refuses its query has no parameters.
-    return (role == Role.ADMIN || role == Role.EXPORT) && !match.parameters().isEmpty()
+    return isAudited(request, match) && !match.parameters().isEmpty()
         ? request.uri()
         : match.template();
   }

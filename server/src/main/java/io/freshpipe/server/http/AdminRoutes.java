@@ -6,6 +6,7 @@ import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.pipeline.PipelineFormatter;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.server.security.Role;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.ByteBuffer;
@@ -135,6 +136,9 @@ final class AdminRoutes {
 
   private CompletableFuture<ApiResponse> applyPipeline(ApiRequest request) {
     long maxRate = request.getOptionalLong("max_rate", 1, Long.MAX_VALUE, 0);
+    if (request.getFlag("force")) {
+      request.caller().requireRole(Role.ADMIN);
+    }
     byte[] body = request.body();
     int start = Json.skipByteOrderMark(body);
     try {
@@ -150,7 +154,8 @@ final class AdminRoutes {
                   maxRate,
                   request.getFlag("rebuild"),
                   request.getFlag("dry_run"),
-                  request.getFlag("force")))
+                  request.getFlag("force"),
+                  request.caller().principal().names().getPatterns()))
           .thenApply(AdminRoutes::createResponse);
     } catch (CharacterCodingException e) {
       throw ApiException.badRequest(
@@ -176,6 +181,7 @@ final class AdminRoutes {
     return switch (result.status()) {
       case OK -> encodeResult(result);
       case BAD_REQUEST -> ApiResponse.createError(HttpResponseStatus.BAD_REQUEST, result.message());
+      case FORBIDDEN -> ApiResponse.createError(HttpResponseStatus.FORBIDDEN, result.message());
       case CONFLICT -> ApiResponse.createError(HttpResponseStatus.CONFLICT, result.message());
       case UNAVAILABLE ->
           ApiResponse.createError(HttpResponseStatus.SERVICE_UNAVAILABLE, result.message());

@@ -1,12 +1,9 @@
 package io.freshpipe.server.http;
 
 import io.freshpipe.client.routing.RoutingCore;
-import io.freshpipe.server.security.Role;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param executor the thread on which to encode the response: the connection's event loop, or a
  *     worker for a large request
  * @param receivedNanos the {@link System#nanoTime} at which the node had read the request
- * @param roleCheck throws {@link ApiException} unless the token has a role that the body requires
- * @param roleTest tells whether the token has a role that a part of the response requires
+ * @param caller checks the roles and names that the body or a part of the response requires
  * @param clientId the value of the header {@link #CLIENT_ID_HEADER}
  */
 @SuppressWarnings("ArrayRecordComponent") // The body is handed over, not copied or compared.
@@ -27,19 +23,12 @@ record ApiRequest(
     byte[] body,
     Executor executor,
     long receivedNanos,
-    Consumer<Role> roleCheck,
-    Predicate<Role> roleTest,
+    Caller caller,
     @Nullable String clientId) {
   static final String CLIENT_ID_HEADER = "Freshpipe-Client-Id";
 
-  ApiRequest(
-      Map<String, String> parameters,
-      byte[] body,
-      Executor executor,
-      long receivedNanos,
-      Consumer<Role> roleCheck,
-      Predicate<Role> roleTest) {
-    this(parameters, body, executor, receivedNanos, roleCheck, roleTest, null);
+  ApiRequest(Map<String, String> parameters, byte[] body, Executor executor, long receivedNanos) {
+    this(parameters, body, executor, receivedNanos, Caller.LOCAL, null);
   }
 
   /**

@@ -31,6 +31,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -203,7 +204,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     RequestHeads.normalizeRequest(request);
     shared.originGuard().checkHeaders(request.headers());
     Router.Match match = shared.router().matchRequest(request.method(), request.uri());
-    Router.Match _ =
+    Caller _ =
         shared.accessGuard().authorizeRequest(request, match, context.channel().remoteAddress());
     RequestBody body = new RequestBody(request, shared.limits(), shared.bufferedBytes());
     exchange = new Exchange(request, match, body, System.nanoTime());
@@ -218,28 +219,25 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     // The token may have been removed while the body arrived.
     AccessGuard guard = shared.accessGuard();
     Object address = context.channel().remoteAddress();
-    Router.Match authorizedMatch =
-        guard.authorizeRequest(current.request(), current.match(), address);
+    Caller caller = guard.authorizeRequest(current.request(), current.match(), address);
     cancelRequestTimer();
     state = State.SERVING;
     exchange = null;
     Executor executor = current.body().isExpensive() ? shared.workers() : context.executor();
     long receivedNanos = lastReadNanos;
-    CompletableFuture.completedFuture(authorizedMatch)
+    Supplier<ApiRequest> decoder =
+        () ->
+            new ApiRequest(
+                current.match().parameters(),
+                current.body().decodeBytes(),
+                executor,
+                receivedNanos,
+                caller,
+                current.request().headers().get(ApiRequest.CLIENT_ID_HEADER));
+    CompletableFuture.completedFuture(current.match())
         .thenComposeAsync(
             match ->
-                match
-                    .handler()
-                    .handle(
-                        new ApiRequest(
-                            match.parameters(),
-                            current.body().decodeBytes(),
-                            executor,
-                            receivedNanos,
-                            role ->
-                                guard.checkRole(current.request(), current.match(), address, role),
-                            role -> guard.hasRole(current.request(), role),
-                            current.request().headers().get(ApiRequest.CLIENT_ID_HEADER))),
+                guard.runRequest(current.request(), match, address, caller.principal(), decoder),
             executor)
         .exceptionally(ConnectionHandler::describeHandlerFailure)
         .thenAcceptAsync(

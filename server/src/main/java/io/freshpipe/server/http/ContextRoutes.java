@@ -109,13 +109,17 @@ final class ContextRoutes {
 
   private CompletableFuture<ApiResponse> readContext(ApiRequest request, JsonObjectReader body) {
     if (body.hasProperty("write")) {
-      request.roleCheck().accept(Role.WRITE);
+      request.caller().requireRole(Role.WRITE);
     }
     DecisionEvent write =
         body.hasProperty("write") ? DecisionEvent.parseWrite(body, request.body()) : null;
     List<JsonObjectReader> readObjects =
         body.getObjects("reads", Limits.MAX_READS_PER_DECISION, READ_PROPERTIES);
     List<KeyRead> reads = readObjects.stream().map(read -> parseRead(read, write != null)).toList();
+    if (write != null) {
+      request.caller().requireName(write.stream());
+    }
+    reads.forEach(read -> request.caller().requireName(read.view()));
     Set<String> tables = listTables(readObjects);
     String token = body.hasProperty("session_token") ? body.getString("session_token") : "";
     Session session = openSession(token);

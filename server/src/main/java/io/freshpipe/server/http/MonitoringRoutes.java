@@ -5,7 +5,6 @@ import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.protocol.message.RoutingTable;
-import io.freshpipe.server.security.Role;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -55,7 +54,7 @@ final class MonitoringRoutes {
                         ApiResponse.createJson(
                             json ->
                                 writeStatus(
-                                    json, status, sources, request.roleTest().test(Role.EXPORT))),
+                                    json, status, sources, request.caller().maySeeAllKeys())),
                     workers),
         "condensed");
     router.addRoute(

@@ -3,6 +3,7 @@ package io.freshpipe.server.http;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.HistoryScan;
 import io.freshpipe.client.KeyRead;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.server.scan.VersionComparison;
 import io.netty.handler.codec.http.HttpMethod;
@@ -56,6 +57,7 @@ final class ScanRoutes {
 
   private CompletableFuture<ApiResponse> explainAnswer(ApiRequest request, JsonObjectReader body) {
     KeyRead read = ContextRoutes.parseRead(body, false);
+    request.caller().requireHistory(read.view(), read.version(), this::getCatalog);
     long offset = body.getOffset("offset");
     long evaluatedAt = body.getTime("evaluated_at");
     Map<String, @Nullable Object> fields =
@@ -98,12 +100,17 @@ final class ScanRoutes {
       throw ApiException.badRequest(
           "property 'versions' is " + versions + "; expected two numbers");
     }
+    versions.forEach(version -> request.caller().requireHistory(view, version, this::getCatalog));
     return startJob(
         () -> {
           ObjectNode result =
               new VersionComparison(_ -> {}).compareVersions(client, view, versions, sampleSize);
           return encodeResponse(json -> result.forEachEntry(json::writePOJOProperty));
         });
+  }
+
+  private Catalog getCatalog() {
+    return client.getRoutingTable().catalog();
   }
 
   private CompletableFuture<ApiResponse> startJob(Job job) {

@@ -4,6 +4,7 @@ import io.freshpipe.client.Limits;
 import io.freshpipe.client.routing.SequenceQuorum;
 import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.server.network.ConnectionLimiter;
+import io.freshpipe.server.security.Principal;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -231,7 +232,13 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     KafkaRequest first = queue.element().request();
     CompletableFuture<Outcome> outcome;
     if (first.body() instanceof ProduceRequestData) {
-      checkAuthorized();
+      Principal producer = sasl.requirePrincipal();
+      long delayNanos = producer.admitRequest();
+      if (delayNanos > 0) {
+        retryOperationAfter(delayNanos);
+        return;
+      }
+      produceHandler.setProducer(producer);
       outcome =
           produceHandler.writeRequests(
               Objects.requireNonNullElse(first.header().clientId(), ""),
@@ -239,10 +246,11 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                   .map(QueuedRequest::request)
                   .map(KafkaRequest::body)
                   .takeWhile(ProduceRequestData.class::isInstance)
+                  .limit(producer.rate() == null ? Long.MAX_VALUE : 1)
                   .map(ProduceRequestData.class::cast)
                   .toList());
     } else if (first.body() instanceof MetadataRequestData request) {
-      checkAuthorized();
+      sasl.requirePrincipal();
       outcome =
           metadataHandler
               .describeCluster(
@@ -252,7 +260,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                   /* hasFixedLeaderId= */ isLibrdkafka)
               .thenApply(response -> new Outcome(List.of(response), false));
     } else if (first.body() instanceof InitProducerIdRequestData request) {
-      checkAuthorized();
+      sasl.requirePrincipal();
       outcome =
           createProducerId(request).thenApply(response -> new Outcome(List.of(response), false));
     } else {
@@ -285,7 +293,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
             yield result;
           }
           case FindCoordinatorRequestData search -> {
-            checkAuthorized();
+            sasl.requirePrincipal();
             yield UnsupportedRequests.refuseCoordinator(
                 search,
                 request.header().apiVersion(),
@@ -293,7 +301,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 metadataHandler::describeLocalBroker);
           }
           case FetchRequestData fetch -> {
-            checkAuthorized();
+            sasl.requirePrincipal();
             yield UnsupportedRequests.refuseFetch(fetch);
           }
           default -> throw new IllegalStateException("no handler for " + request.header().apiKey());
@@ -333,11 +341,18 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                     : registerProducerId(attemptCount - 1));
   }
 
-  private void checkAuthorized() {
-    String refusal = sasl.findRefusal();
-    if (refusal != null) {
-      throw new ProtocolViolationException("SASL/PLAIN authentication is required: " + refusal);
-    }
+  /** Like a broker's quota, the token's rate delays a request. It does not refuse one. */
+  private void retryOperationAfter(long delayNanos) {
+    isOperationRunning = true;
+    channel
+        .eventLoop()
+        .schedule(
+            () -> {
+              isOperationRunning = false;
+              processInput();
+            },
+            delayNanos,
+            TimeUnit.NANOSECONDS);
   }
 
   private void finishOperation(@Nullable Outcome outcome, @Nullable Throwable failure) {

@@ -10,6 +10,7 @@ import io.freshpipe.server.format.DecodedProperties;
 import io.freshpipe.server.format.SchemaPendingException;
 import io.freshpipe.server.http.EventHeap;
 import io.freshpipe.server.http.RequestMemory;
+import io.freshpipe.server.security.Principal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.function.LongConsumer;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidRequiredAcksException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -43,6 +45,7 @@ final class ProduceDecoder {
 
   private final KafkaBackend backend;
   private final KafkaLimits limits;
+  private final Principal producer;
   private final String clientId;
   private final LongConsumer heapCounter;
   private final Map<TopicKey, List<Integer>> acceptedSchemaIds;
@@ -60,6 +63,7 @@ final class ProduceDecoder {
   ProduceDecoder(
       KafkaBackend backend,
       KafkaLimits limits,
+      Principal producer,
       String clientId,
       LongConsumer heapCounter,
       Map<TopicKey, List<Integer>> acceptedSchemaIds) {
@@ -67,6 +71,7 @@ final class ProduceDecoder {
     this.heapCounter = heapCounter;
     this.backend = backend;
     this.limits = limits;
+    this.producer = producer;
     this.clientId = clientId;
   }
 
@@ -190,6 +195,10 @@ final class ProduceDecoder {
 
   private void decodeBatch(
       ProduceBatch batch, PartitionProduceData partition, RecordBatchReader reader) {
+    String refusal = producer.findNameRefusal(batch.getTopic());
+    if (refusal != null) {
+      throw new TopicAuthorizationException(refusal);
+    }
     StreamSchema schema = backend.findStream(batch.getTopic());
     if (schema == null) {
       throw new UnknownTopicOrPartitionException("no stream has the topic's name");

@@ -10,6 +10,7 @@ import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.server.format.SchemaPendingException;
 import io.freshpipe.server.http.RequestMemory;
+import io.freshpipe.server.security.Principal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -50,6 +51,7 @@ final class ProduceHandler {
   private final SequenceGuard sequenceGuard;
   private final Map<TopicKey, List<Integer>> acceptedSchemaIds = new HashMap<>();
   private @Nullable Attempt runningAttempt;
+  private Principal producer = Principal.LOCAL;
   private long writeStartNanos;
   private long lastRunningMillis;
   private boolean hasPaused;
@@ -62,6 +64,11 @@ final class ProduceHandler {
     this.remoteHost = remoteHost;
     sequenceGuard = new SequenceGuard(backend, eventLoop);
     lastRunningMillis = backend.getMonotonicMillis();
+  }
+
+  /** Sets whose names limit the topics of the next writes. */
+  void setProducer(Principal newProducer) {
+    producer = newProducer;
   }
 
   /** Writes a non-empty prefix of {@code requests}. */
@@ -124,7 +131,8 @@ final class ProduceHandler {
       this.clientId = clientId;
       this.requests = requests;
       this.isFirst = isFirst;
-      decoder = new ProduceDecoder(backend, limits, clientId, heapCounter, acceptedSchemaIds);
+      decoder =
+          new ProduceDecoder(backend, limits, producer, clientId, heapCounter, acceptedSchemaIds);
       batches = decoder.decodeRequests(requests);
     }
 

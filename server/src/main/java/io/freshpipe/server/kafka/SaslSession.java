@@ -1,5 +1,6 @@
 package io.freshpipe.server.kafka;
 
+import io.freshpipe.server.security.Principal;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
@@ -27,6 +28,16 @@ final class SaslSession {
   /** Returns why the connection may not produce now, or null. A revoked token stops working. */
   @Nullable String findRefusal() {
     return authenticator.findRefusal(token);
+  }
+
+  /** Returns the producer, or throws {@link ProtocolViolationException} if it may not produce. */
+  Principal requirePrincipal() {
+    Principal principal = authenticator.findPrincipal(token);
+    String refusal = findRefusal();
+    if (principal == null || refusal != null) {
+      throw new ProtocolViolationException("SASL/PLAIN authentication is required: " + refusal);
+    }
+    return principal;
   }
 
   /** After a handshake of version 0, the next frame is the PLAIN message, with no header. */

@@ -10,11 +10,8 @@ import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.UnknownRequestException;
 import io.freshpipe.protocol.message.WireCodec;
-import io.freshpipe.protocol.rejected.RejectedFormat;
-import io.freshpipe.server.security.Authenticator;
 import io.freshpipe.server.security.NodeSecurity;
 import io.freshpipe.server.security.Principal;
-import io.freshpipe.server.security.Role;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
@@ -55,6 +52,7 @@ final class ClientConnection extends FrameHandler {
   private final AtomicLong freeUnsentBytes;
   private final String clusterId;
   private final NodeSecurity security;
+  private final RequestAuthorizer authorizer;
   private final BiConsumer<Request, Consumer<Response>> requestHandler;
   private final Runnable flushAction = this::flushResponses;
   private ByteWriter responses = new ByteWriter();
@@ -76,6 +74,7 @@ final class ClientConnection extends FrameHandler {
       SharedMemory memory,
       String clusterId,
       NodeSecurity security,
+      RequestAuthorizer authorizer,
       BiConsumer<Request, Consumer<Response>> requestHandler) {
     super(channel);
     this.loop = loop;
@@ -84,6 +83,7 @@ final class ClientConnection extends FrameHandler {
     freeUnsentBytes = memory.freeUnsentBytes();
     this.clusterId = clusterId;
     this.security = security;
+    this.authorizer = authorizer;
     this.requestHandler = requestHandler;
     channel.config().setWriteBufferWaterMark(WATER_MARK);
     Future<?> authenticationTimer =
@@ -115,9 +115,13 @@ final class ClientConnection extends FrameHandler {
     }
   }
 
-  /** Closes a connection whose handshake has not succeeded, or whose token was removed. */
+  /**
+   * Closes a connection whose handshake has not succeeded, or whose token was removed or expired.
+   */
   private void closeIfUnauthenticated() {
-    if (principal != null && authenticatorVersion != security.authenticator().getVersion()) {
+    if (principal != null
+        && (authenticatorVersion != security.authenticator().getVersion()
+            || principal.hasExpired())) {
       principal = authenticateClient();
     }
     if (principal == null) {
@@ -162,10 +166,12 @@ final class ClientConnection extends FrameHandler {
   /** A frame's {@code queuedRequests} run in one step, so that their responses share a frame. */
   private void serveRequest(
       Principal sender, Request request, int byteCount, List<Runnable> queuedRequests) {
-    String refusal = findRefusal(sender, request);
-    auditLog.logRequest(sender, channel.remoteAddress(), request, refusal != null);
+    RequestAuthorizer.Refusal refusal = authorizer.authorizeRequest(sender, request);
+    if (refusal == null || refusal.code() == ErrorCode.FORBIDDEN) {
+      auditLog.logRequest(sender, channel.remoteAddress(), request, refusal != null);
+    }
     if (refusal != null) {
-      refuseRequest(request.requestId(), ErrorCode.FORBIDDEN, refusal);
+      refuseRequest(request.requestId(), refusal.code(), refusal.reason());
       return;
     }
     ErrorCode error = requestAccount.findRefusal(request, byteCount);
@@ -211,36 +217,6 @@ final class ClientConnection extends FrameHandler {
     addResponse(new Response.Failure(requestId, error, NodeAddress.NO_NODE, 0, reason));
   }
 
-  private static @Nullable String findRefusal(Principal sender, Request request) {
-    return switch (request) {
-      case Request.Write write -> sender.findRefusal(selectRole(sender, write));
-      case Request.Scan _, Request.ListRejected _ -> sender.findRefusal(Role.EXPORT);
-      case Request.ReportSource _, Request.AdvanceSequence _ -> sender.findRefusal(Role.WRITE);
-      case Request.Read _, Request.ReadClock _ -> sender.findRefusal(Role.READ);
-      case Request.CheckOffsets _ ->
-          sender.findRefusal(Role.WRITE) == null ? null : sender.findRefusal(Role.READ);
-      // Every client needs these to find leaders. They hold no keys or values.
-      case Request.GetRouting _, Request.Inspect _ -> null;
-    };
-  }
-
-  /**
-   * A record of {@link RejectedFormat} can remove invalid Kafka records, and a rekey's copy can be
-   * an alias, which makes a later event a duplicate.
-   */
-  @SuppressWarnings("ReferenceEquality") // A token can have the name and roles of NODE.
-  private static Role selectRole(Principal sender, Request.Write write) {
-    boolean isTrusted = sender == Principal.NODE || sender.roles().contains(Role.ADMIN);
-    try {
-      return isTrusted || !(write.hasCopies() || RejectedFormat.occursIn(write.records()))
-          ? Role.WRITE
-          : Role.ADMIN;
-    } catch (MalformedDataException e) {
-      // The leader refuses the whole write, and names the cause.
-      return Role.WRITE;
-    }
-  }
-
   private @Nullable Principal authenticateClient() {
     authenticatorVersion = security.authenticator().getVersion();
     return security.transport().hasNodeCertificate(channel)
@@ -269,7 +245,7 @@ final class ClientConnection extends FrameHandler {
     if (principal == null) {
       Handshake.writeReply(
           protocolVersion,
-          error != null ? error : Authenticator.describeInvalidToken(token),
+          error != null ? error : security.authenticator().describeInvalidToken(token),
           reply);
       sendLastFrame(reply);
       return;

@@ -1,6 +1,7 @@
 package io.freshpipe.server.network;
 
 import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.server.security.NodeSecurity;
@@ -16,6 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Accepts connections of the binary client protocol. */
 public final class ClientListener {
@@ -32,7 +34,14 @@ public final class ClientListener {
       BiConsumer<Request, Consumer<Response>> requestHandler)
       throws IOException {
     HeapBudget budget = new HeapBudget(Runtime.getRuntime().maxMemory());
-    return bindListener(List.of(loop), address, clusterId, security, budget, _ -> requestHandler);
+    return bindListener(
+        List.of(loop),
+        address,
+        clusterId,
+        security,
+        () -> Catalog.EMPTY,
+        budget,
+        _ -> requestHandler);
   }
 
   /**
@@ -44,9 +53,11 @@ public final class ClientListener {
       InetSocketAddress address,
       String clusterId,
       NodeSecurity security,
+      Supplier<Catalog> catalogSupplier,
       HeapBudget budget,
       Function<NodeLoop, BiConsumer<Request, Consumer<Response>>> handlerFactory)
       throws IOException {
+    RequestAuthorizer authorizer = new RequestAuthorizer(catalogSupplier);
     UnansweredRequests unansweredRequests = new UnansweredRequests(budget);
     AtomicLong freeUnsentBytes = new AtomicLong(computeMaxUnsentBytes(budget.getHeapBytes()));
     Map<EventLoop, Function<Channel, ClientConnection>> connectionFactories = new HashMap<>();
@@ -67,6 +78,7 @@ public final class ClientListener {
                   memory,
                   clusterId,
                   security,
+                  authorizer,
                   new AcknowledgmentBatch(loop, handler)));
     }
     EventLoop first = loops.getFirst().getEventLoop();

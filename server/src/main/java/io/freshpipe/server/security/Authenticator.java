@@ -8,11 +8,12 @@ public interface Authenticator {
   /** For a loopback node without tokens. */
   Authenticator ALLOW_ALL = _ -> Principal.LOCAL;
 
-  /** Returns null for a missing or unknown token. */
+  /** Returns null for a missing, unknown or expired token. */
   @Nullable Principal findPrincipal(@Nullable String token);
 
   /**
-   * Returns a number that changes whenever an answer of {@link #findPrincipal} may have changed.
+   * Returns a number that changes whenever an answer of {@link #findPrincipal} may have changed,
+   * except by an expiry.
    */
   default int getVersion() {
     return 0;
@@ -29,7 +30,8 @@ public interface Authenticator {
     return principal == null ? describeInvalidToken(token) : principal.findRefusal(role);
   }
 
-  static String describeInvalidToken(@Nullable String token) {
+  /** Explains why {@link #findPrincipal} returns null for {@code token}. */
+  default String describeInvalidToken(@Nullable String token) {
     return token == null ? "this node requires a token" : "the token is not valid for this cluster";
   }
 }

@@ -10,6 +10,7 @@ public enum Role {
   READ,
   WRITE,
   EXPORT,
+  DEPLOY,
   ADMIN;
 
   /** Returns the name that files and messages use. */

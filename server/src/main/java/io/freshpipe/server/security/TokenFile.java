@@ -1,8 +1,10 @@
 package io.freshpipe.server.security;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.freshpipe.core.pipeline.NamePatterns;
 import io.freshpipe.server.config.ConfigException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -10,10 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Instant;
+import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
@@ -28,11 +33,14 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
  */
 public record TokenFile(
     @JsonProperty("format_version") int formatVersion,
-    List<Entry> tokens,
+    @JsonProperty(required = true) @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
+        List<Entry> tokens,
     @JsonProperty("revoked_nodes") @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Integer> revokedNodeIds) {
-  private static final int FORMAT_VERSION = 2;
-  public static final TokenFile EMPTY = new TokenFile(FORMAT_VERSION, List.of(), List.of());
+  // Release 0.4.0 reads this version, so a file keeps it until a token needs the next.
+  private static final int PLAIN_FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+  public static final TokenFile EMPTY = new TokenFile(PLAIN_FORMAT_VERSION, List.of(), List.of());
 
   private static final int MAX_TOKEN_COUNT = 1000;
   private static final long MAX_FILE_BYTES = 1 << 20;
@@ -40,13 +48,23 @@ public record TokenFile(
       YAMLMapper.builder()
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
           .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
-          .enable(
-              DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
-              DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .build();
 
-  /** One token, by its hash in hexadecimal. */
-  public record Entry(String name, List<Role> roles, String sha256) {
+  /**
+   * One token, by its hash in hexadecimal. Each limit is null if the token has none.
+   *
+   * @param names see {@link NamePatterns}
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record Entry(
+      @JsonProperty(required = true) @JsonSetter(nulls = Nulls.FAIL) String name,
+      @JsonProperty(required = true) @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
+          List<Role> roles,
+      @JsonProperty(required = true) @JsonSetter(nulls = Nulls.FAIL) String sha256,
+      @JsonSetter(contentNulls = Nulls.FAIL) @Nullable List<String> names,
+      @JsonProperty("expires_at") @Nullable Instant expiryTime,
+      @JsonProperty("max_requests_per_second") @Nullable Integer maxRequestsPerSecond) {
     public Entry {
       if (!name.matches("\\w[\\w.-]{0,63}")) {
         throw new ConfigException(
@@ -56,6 +74,49 @@ public record TokenFile(
       if (roles.isEmpty() || !sha256.matches("\\p{XDigit}{64}")) {
         throw new ConfigException(
             "the token '" + name + "' needs a role, and a sha256 of 64 hexadecimal digits");
+      }
+      if (names != null && !compileNames(names).isLimited()) {
+        throw new ConfigException("the token '" + name + "' has an empty list of names");
+      }
+      if (maxRequestsPerSecond != null && maxRequestsPerSecond < 1) {
+        throw new ConfigException(
+            "the token '%s' allows %d requests a second; expected at least 1"
+                .formatted(name, maxRequestsPerSecond));
+      }
+    }
+
+    /** Returns the entry of {@code token}, with no limit. */
+    public static Entry create(String name, List<Role> roles, String token) {
+      return new Entry(name, roles, HexFormat.of().formatHex(hashToken(token)), null, null, null);
+    }
+
+    public Entry withLimits(
+        @Nullable List<String> newNames,
+        @Nullable Instant newExpiryTime,
+        @Nullable Integer newRate) {
+      return new Entry(name, roles, sha256, newNames, newExpiryTime, newRate);
+    }
+
+    Principal createPrincipal() {
+      return new Principal(
+          name,
+          EnumSet.copyOf(roles),
+          names == null ? NamePatterns.ALL : compileNames(names),
+          expiryTime,
+          maxRequestsPerSecond == null
+              ? null
+              : new RequestRate(maxRequestsPerSecond, System.nanoTime()));
+    }
+
+    private boolean hasPlainFormat() {
+      return !roles.contains(Role.DEPLOY) && equals(withLimits(null, null, null));
+    }
+
+    private static NamePatterns compileNames(List<String> patterns) {
+      try {
+        return new NamePatterns(patterns);
+      } catch (IllegalArgumentException e) {
+        throw new ConfigException(String.valueOf(e.getMessage()));
       }
     }
   }
@@ -93,17 +154,19 @@ public record TokenFile(
               + " is not a valid tokens file: "
               + (exception.getCause() instanceof ConfigException cause
                   ? cause.getMessage()
-                  : "expected format_version, revoked_nodes, and tokens with name, roles and sha256"));
+                  : "expected format_version, revoked_nodes, and tokens with name, roles, sha256 and any of names, expires_at and max_requests_per_second"));
     }
   }
 
   public TokenFile withToken(String name, List<Role> roles, String token) {
-    Entry entry = new Entry(name, roles, HexFormat.of().formatHex(hashToken(token)));
-    if (hasToken(name)) {
-      throw new ConfigException("a token named '" + name + "' exists");
+    return withToken(Entry.create(name, roles, token));
+  }
+
+  public TokenFile withToken(Entry entry) {
+    if (hasToken(entry.name())) {
+      throw new ConfigException("a token named '" + entry.name() + "' exists");
     }
-    return new TokenFile(
-        FORMAT_VERSION, Stream.concat(tokens.stream(), Stream.of(entry)).toList(), revokedNodeIds);
+    return createFile(Stream.concat(tokens.stream(), Stream.of(entry)).toList(), revokedNodeIds);
   }
 
   public TokenFile withoutToken(String name) {
@@ -114,10 +177,8 @@ public record TokenFile(
               + "'; the tokens are "
               + tokens.stream().map(Entry::name).toList());
     }
-    return new TokenFile(
-        FORMAT_VERSION,
-        tokens.stream().filter(entry -> !entry.name().equals(name)).toList(),
-        revokedNodeIds);
+    return createFile(
+        tokens.stream().filter(entry -> !entry.name().equals(name)).toList(), revokedNodeIds);
   }
 
   /**
@@ -131,8 +192,7 @@ public record TokenFile(
   }
 
   public TokenFile withRevokedNode(int nodeId) {
-    return new TokenFile(
-        FORMAT_VERSION, tokens, Stream.concat(revokedNodeIds.stream(), Stream.of(nodeId)).toList());
+    return createFile(tokens, Stream.concat(revokedNodeIds.stream(), Stream.of(nodeId)).toList());
   }
 
   public String formatYaml() {
@@ -145,6 +205,11 @@ public record TokenFile(
     } catch (NoSuchAlgorithmException exception) {
       throw new AssertionError("every JVM has SHA-256", exception);
     }
+  }
+
+  private static TokenFile createFile(List<Entry> tokens, List<Integer> revokedNodeIds) {
+    boolean isPlain = tokens.stream().allMatch(Entry::hasPlainFormat);
+    return new TokenFile(isPlain ? PLAIN_FORMAT_VERSION : FORMAT_VERSION, tokens, revokedNodeIds);
   }
 
   private boolean hasToken(String name) {

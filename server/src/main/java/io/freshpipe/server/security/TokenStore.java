@@ -5,7 +5,6 @@ import io.freshpipe.server.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
-import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,7 +23,7 @@ public final class TokenStore implements Authenticator {
   private volatile TokenFile contents;
   private volatile @Nullable String lastFailure;
 
-  @SuppressWarnings("ArrayRecordComponent") // The hash is compared only by findPrincipal.
+  @SuppressWarnings("ArrayRecordComponent") // The hash is compared only by findHolder.
   private record Grant(byte[] hash, Principal principal) {}
 
   /** {@code files} keeps the revocations of nodes, which no later tokens file can undo. */
@@ -39,6 +38,19 @@ public final class TokenStore implements Authenticator {
 
   @Override
   public @Nullable Principal findPrincipal(@Nullable String token) {
+    Principal holder = findHolder(token);
+    return holder == null || holder.hasExpired() ? null : holder;
+  }
+
+  @Override
+  public String describeInvalidToken(@Nullable String token) {
+    Principal holder = findHolder(token);
+    return holder == null || !holder.hasExpired()
+        ? Authenticator.super.describeInvalidToken(token)
+        : "the token '" + holder.name() + "' expired at " + holder.expiryTime();
+  }
+
+  private @Nullable Principal findHolder(@Nullable String token) {
     if (token == null) {
       return null;
     }
@@ -109,11 +121,7 @@ public final class TokenStore implements Authenticator {
 
   private static List<Grant> createGrants(TokenFile tokenFile) {
     return tokenFile.tokens().stream()
-        .map(
-            entry ->
-                new Grant(
-                    HexFormat.of().parseHex(entry.sha256()),
-                    new Principal(entry.name(), EnumSet.copyOf(entry.roles()))))
+        .map(entry -> new Grant(HexFormat.of().parseHex(entry.sha256()), entry.createPrincipal()))
         .toList();
   }
 }

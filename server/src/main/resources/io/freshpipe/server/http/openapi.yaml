@@ -776,7 +776,7 @@ components:
     token:
       type: http
       scheme: bearer
-      description: Required by a node with TLS, except for /healthz, /readyz and static files. An invalid token gets 401, and a missing role 403.
+      description: Required by a node with TLS, except for /healthz, /readyz and static files. An invalid or expired token gets 401, a missing role or name 403, and a request beyond the token's rate 429.
   parameters:
     View: {name: view, in: path, required: true, schema: {type: string}}
     Version: {name: version, in: path, required: true, schema: {type: integer, minimum: 1}}

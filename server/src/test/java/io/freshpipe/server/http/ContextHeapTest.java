@@ -132,8 +132,7 @@ class ContextHeapTest {
         """
             .formatted("{},".repeat(objectCount))
             .getBytes(UTF_8);
-    ApiRequest request =
-        new ApiRequest(Map.of(), body, Runnable::run, System.nanoTime(), _ -> {}, _ -> true);
+    ApiRequest request = new ApiRequest(Map.of(), body, Runnable::run, System.nanoTime());
     return CompletableFuture.completedFuture(request)
         .thenCompose(router.matchRequest(HttpMethod.POST, "/v1/context").handler()::handle)
         .exceptionally(ConnectionHandler::describeHandlerFailure);

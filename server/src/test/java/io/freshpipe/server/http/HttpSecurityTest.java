@@ -2,6 +2,7 @@ package io.freshpipe.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.pipeline.NamePatterns;
 import io.freshpipe.server.security.Authenticator;
 import io.freshpipe.server.security.ByteMutator;
 import io.freshpipe.server.security.NodeSecurity;
@@ -14,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -39,11 +41,14 @@ final class HttpSecurityTest {
         UnreachableCluster.createCluster(builder -> builder.connectTimeout(Duration.ofMillis(1)));
     Authenticator authenticator =
         token ->
-            Stream.of(Role.values())
-                .filter(role -> role.getName().equals(token) && !areTokensRemoved)
-                .findAny()
-                .map(role -> new Principal(role.getName(), Set.of(role)))
-                .orElse(null);
+            "limited".equals(token)
+                ? new Principal(
+                    token, Set.of(Role.ADMIN), new NamePatterns(List.of("own_*")), null, null)
+                : Stream.of(Role.values())
+                    .filter(role -> role.getName().equals(token) && !areTokensRemoved)
+                    .findAny()
+                    .map(role -> new Principal(role.getName(), Set.of(role)))
+                    .orElse(null);
     server =
         new HttpServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -62,26 +67,14 @@ final class HttpSecurityTest {
 
   @Test
   void everyApiRouteNeedsATokenAndOnlyAdminChangesTheCluster() throws IOException {
-    List<Router.Route> routes =
-        HttpServer.createRouter(
-                true,
-                new AgeHistory(node, cluster.client()),
-                node,
-                GatewayClients.of(cluster.client()),
-                new RequestMetrics(),
-                Runnable::run,
-                server.getRequestMemory(),
-                null)
-            .getRoutes()
-            .stream()
-            .filter(route -> route.template().matches("/metrics|/v1/(?!openapi).*"))
-            .toList();
-    assertThat(routes).hasSizeGreaterThan(15);
-    for (Router.Route route : routes) {
+    for (Router.Route route : listApiRoutes()) {
       String request = route.method() + " " + route.template().replaceAll("\\{\\w+}", "1");
       assertThat(getStatus(request, "")).as(request).isEqualTo(401);
       assertThat(getStatus(request, "", "Authorization: Bearer other")).as(request).isEqualTo(401);
-      boolean isWrite = request.startsWith("POST /v1/streams/") || request.endsWith("/barrier");
+      boolean isWrite =
+          request.startsWith("POST /v1/streams/")
+              || request.contains("/rows")
+              || request.endsWith("/barrier");
       boolean isRead =
           (request.startsWith("GET") && !isWrite && !request.endsWith("/rejected"))
               || request.endsWith("/v1/context");
@@ -97,6 +90,52 @@ final class HttpSecurityTest {
     assertThat(node.received).isEmpty();
     assertThat(getStatus("POST /v1/faults", FAULT, "Authorization: bearer admin")).isEqualTo(200);
     assertThat(getStatus("GET /metrics", "", "Authorization: Bearer read")).isEqualTo(200);
+  }
+
+  @Test
+  void limitedTokenReachesNoOtherNameAndNoChangeOfTheCluster() throws IOException {
+    List<String> openRoutes = new ArrayList<>();
+    for (Router.Route route : listApiRoutes()) {
+      String request = route.method() + " " + route.template().replaceAll("\\{\\w+}", "1");
+      if (getStatus(request, "", "Authorization: Bearer limited") != 403) {
+        openRoutes.add(request);
+      }
+    }
+
+    assertThat(openRoutes)
+        .containsExactlyInAnyOrder(
+            "GET /metrics",
+            "GET /v1/ages",
+            "GET /v1/bootstrap",
+            "GET /v1/locate",
+            "GET /v1/pipeline",
+            "GET /v1/sources",
+            "GET /v1/status",
+            "GET /v1/views",
+            "GET /v1/watermarks",
+            "POST /v1/compare",
+            "POST /v1/context",
+            "POST /v1/explain",
+            "POST /v1/pipeline");
+  }
+
+  private List<Router.Route> listApiRoutes() {
+    List<Router.Route> routes =
+        HttpServer.createRouter(
+                true,
+                new AgeHistory(node, cluster.client()),
+                node,
+                GatewayClients.of(cluster.client()),
+                new RequestMetrics(),
+                Runnable::run,
+                server.getRequestMemory(),
+                null)
+            .getRoutes()
+            .stream()
+            .filter(route -> route.template().matches("/metrics|/v1/(?!openapi).*"))
+            .toList();
+    assertThat(routes).hasSizeGreaterThan(15);
+    return routes;
   }
 
   @Test

@@ -167,14 +167,7 @@ class RejectedListingHeapTest {
     Router.Match match = router.matchRequest(HttpMethod.GET, "/v1/streams/wide/rejected");
     return match
         .handler()
-        .handle(
-            new ApiRequest(
-                match.parameters(),
-                new byte[0],
-                Runnable::run,
-                System.nanoTime(),
-                _ -> {},
-                _ -> true))
+        .handle(new ApiRequest(match.parameters(), new byte[0], Runnable::run, System.nanoTime()))
         .exceptionally(ConnectionHandler::describeHandlerFailure);
   }
 

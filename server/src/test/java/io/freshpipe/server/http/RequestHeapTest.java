@@ -215,13 +215,7 @@ class RequestHeapTest {
     return match
         .handler()
         .handle(
-            new ApiRequest(
-                match.parameters(),
-                body.getBytes(UTF_8),
-                Runnable::run,
-                receivedNanos,
-                _ -> {},
-                _ -> true))
+            new ApiRequest(match.parameters(), body.getBytes(UTF_8), Runnable::run, receivedNanos))
         .exceptionally(ConnectionHandler::describeHandlerFailure)
         .join();
   }

@@ -83,8 +83,7 @@ final class TopicRoutesTest {
     Router.Match match = router.matchRequest(HttpMethod.DELETE, "/v1/streams/payments/topic/loss");
     match
         .handler()
-        .handle(
-            new ApiRequest(match.parameters(), new byte[0], Runnable::run, 0, _ -> {}, _ -> true))
+        .handle(new ApiRequest(match.parameters(), new byte[0], Runnable::run, 0))
         .join();
   }
 }

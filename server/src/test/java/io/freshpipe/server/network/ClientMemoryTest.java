@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Handshake;
 import io.freshpipe.protocol.message.HistoryId;
@@ -53,6 +54,7 @@ class ClientMemoryTest {
                 TestNode.createLoopbackAddress(0),
                 "test",
                 NodeSecurity.NONE,
+                () -> Catalog.EMPTY,
                 new HeapBudget(64 << 20),
                 _ -> this::serveWrite));
   }
