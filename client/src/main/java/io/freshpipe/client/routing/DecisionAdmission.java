@@ -21,11 +21,16 @@ final class DecisionAdmission {
   private static final double DECREASE = 0.7;
   private static final double MAX_DECREASE_SHARE = 0.15;
 
-  /** With the decrease, it makes a node shed about 4% of the positions that it gets. */
-  private static final double INCREASE = 0.02;
+  /** One stall sheds many positions at once, so a round trip lowers a limit to this share at most. */
+  private static final double MIN_SHARE_PER_ROUND_TRIP = 0.7;
 
-  /** The increase grows by its initial value after this many served positions in a row. */
-  private static final double ACCELERATION_COUNT = 48;
+  private static final double SATURATED_INCREASE = 0.03;
+  private static final double INCREASE = 0.15;
+
+  /** The target for a decision with {@code write}. A limit rises only while half of it suffices. */
+  private static final long MAX_ROUND_TRIP_NANOS = 100 * Scheduler.MILLISECOND;
+
+  
 
   /** Some decisions always reach a node, since only their answers can raise its limit. */
   private static final double MIN_LIMIT = 0.1;
@@ -35,13 +40,18 @@ final class DecisionAdmission {
   private static final class NodeLimit {
     int pendingCount;
     double limit;
-    int servedCount;
-    long startedAt;
+    long roundStartedAt;
+ double roundMinLimit;
+    
     long endsAt;
     long refusedAt;
 
-    void decrease() {
-      limit = Math.max(MIN_LIMIT, limit - Math.min(DECREASE, limit * MAX_DECREASE_SHARE));
+    void decrease(long sentAt, long now) {
+      if (sentAt >= roundStartedAt) {
+        roundStartedAt = now;
+        roundMinLimit = Math.max(MIN_LIMIT, limit * MIN_SHARE_PER_ROUND_TRIP);
+      }
+      limit = Math.max(Math.min(limit, roundMinLimit), limit - Math.min(DECREASE, limit * MAX_DECREASE_SHARE));
     }
   }
 
@@ -72,11 +82,14 @@ final class DecisionAdmission {
     }
   }
 
-  void recordServedPosition(int nodeId, boolean isSaturated, long now) {
+  void recordServedPosition(int nodeId, boolean isSaturated, long sentAt, long now) {
     NodeLimit node = getLimit(nodeId);
     if (now < node.endsAt) {
-      double increase = Math.min(1, INCREASE * (1 + node.servedCount++ / ACCELERATION_COUNT));
-      node.limit += increase * Math.min(1, node.limit);
+      if (now - sentAt > MAX_ROUND_TRIP_NANOS) {
+        node.decrease(sentAt, now);
+      } else if (now - sentAt < MAX_ROUND_TRIP_NANOS / 2 && node.limit < 2 * node.pendingCount + 2) {
+        node.limit += (isSaturated ? SATURATED_INCREASE : INCREASE) * Math.min(1, node.limit);
+      }
       // A client with few decisions sees few shed positions.
       if (isSaturated) {
         node.endsAt = Math.max(node.endsAt, node.refusedAt + LIMIT_LIFETIME_NANOS);
@@ -85,9 +98,9 @@ final class DecisionAdmission {
   }
 
   /** A timeout has many causes, so it only lowers a limit that a shed position has started. */
-  void recordTimeout(int[] leaderIds) {
+  void recordTimeout(int[] leaderIds, long sentAt, long now) {
     for (int nodeId : leaderIds) {
-      getLimit(nodeId).decrease();
+      getLimit(nodeId).decrease(sentAt, now);
     }
   }
 
@@ -95,12 +108,11 @@ final class DecisionAdmission {
     NodeLimit node = getLimit(nodeId);
     if (now >= node.endsAt) {
       node.limit = Math.max(1, node.pendingCount / 2.0);
-      node.startedAt = now;
-    } else if (sentAt >= node.startedAt) {
-      // Earlier requests, such as all those that waited during a pause, had no limit.
-      node.decrease();
+      node.roundStartedAt = now;
+      node.roundMinLimit = node.limit;
+    } else {
+      node.decrease(sentAt, now);
     }
-    node.servedCount = 0;
     node.endsAt = now + LIMIT_LIFETIME_NANOS;
   }
 

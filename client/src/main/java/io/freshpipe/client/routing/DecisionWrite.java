@@ -321,7 +321,7 @@ final class DecisionWrite implements RecordListener {
               result = results.get(0);
               context.admission().addPendingRecords(leaderIds, -1);
               if (result.status() == WriteStatus.UNKNOWN) {
-                context.admission().recordTimeout(leaderIds);
+                context.admission().recordTimeout(leaderIds, sentAt, context.scheduler().getNow());
               }
               changeListener.run();
             });

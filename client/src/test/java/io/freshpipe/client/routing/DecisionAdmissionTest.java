@@ -53,6 +53,18 @@ class DecisionAdmissionTest {
   }
 
   @Test
+  void shortStallsInAnOverloadCostOnlyTheirOwnTime() {
+    startClients(4);
+    LargeFakeCluster.Client client = clients.get(0);
+    for (int i = 0; i < 8; i++) {
+      int nodeId = 1 + i % 3;
+      client.schedule(i * SECOND / 2, () -> cluster.occupyNode(nodeId, 100 * MILLISECOND));
+    }
+
+    assertThat(runLoad(2 * CAPACITY, 4)).isGreaterThan(0.75 * CAPACITY);
+  }
+
+  @Test
   void retriesDoNotOutlastAPause() {
     maxRetryCount = 2;
     startClients(4);
