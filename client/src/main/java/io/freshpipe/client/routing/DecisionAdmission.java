@@ -21,7 +21,9 @@ final class DecisionAdmission {
   private static final double DECREASE = 0.7;
   private static final double MAX_DECREASE_SHARE = 0.15;
 
-  /** One stall sheds many positions at once, so a round trip lowers a limit to this share at most. */
+  /**
+   * One stall sheds many positions at once, so a round trip lowers a limit to this share at most.
+   */
   private static final double MIN_SHARE_PER_ROUND_TRIP = 0.7;
 
   private static final double SATURATED_INCREASE = 0.03;
@@ -29,8 +31,6 @@ final class DecisionAdmission {
 
   /** The target for a decision with {@code write}. A limit rises only while half of it suffices. */
   private static final long MAX_ROUND_TRIP_NANOS = 100 * Scheduler.MILLISECOND;
-
-  
 
   /** Some decisions always reach a node, since only their answers can raise its limit. */
   private static final double MIN_LIMIT = 0.1;
@@ -41,8 +41,8 @@ final class DecisionAdmission {
     int pendingCount;
     double limit;
     long roundStartedAt;
- double roundMinLimit;
-    
+    double roundMinLimit;
+
     long endsAt;
     long refusedAt;
 
@@ -51,7 +51,10 @@ final class DecisionAdmission {
         roundStartedAt = now;
         roundMinLimit = Math.max(MIN_LIMIT, limit * MIN_SHARE_PER_ROUND_TRIP);
       }
-      limit = Math.max(Math.min(limit, roundMinLimit), limit - Math.min(DECREASE, limit * MAX_DECREASE_SHARE));
+      limit =
+          Math.max(
+              Math.min(limit, roundMinLimit),
+              limit - Math.min(DECREASE, limit * MAX_DECREASE_SHARE));
     }
   }
 
@@ -87,7 +90,8 @@ final class DecisionAdmission {
     if (now < node.endsAt) {
       if (now - sentAt > MAX_ROUND_TRIP_NANOS) {
         node.decrease(sentAt, now);
-      } else if (now - sentAt < MAX_ROUND_TRIP_NANOS / 2 && node.limit < 2 * node.pendingCount + 2) {
+      } else if (now - sentAt < MAX_ROUND_TRIP_NANOS / 2
+          && node.limit < 2 * node.pendingCount + 2) {
         node.limit += (isSaturated ? SATURATED_INCREASE : INCREASE) * Math.min(1, node.limit);
       }
       // A client with few decisions sees few shed positions.

@@ -217,7 +217,11 @@ final class PositionRead {
     } else if (position == Position.BEFORE_NEXT_WRITE && response instanceof Response.Context) {
       context
           .admission()
-          .recordServedPosition(nodeId, context.pool().getEndpoint(nodeId).isSaturated(now), attempt.getSentAt(), now);
+          .recordServedPosition(
+              nodeId,
+              context.pool().getEndpoint(nodeId).isSaturated(now),
+              attempt.getSentAt(),
+              now);
     }
     if (error == ErrorCode.BEHIND) {
       selector.recordFailure(nodeId, read.getPartition(), now);

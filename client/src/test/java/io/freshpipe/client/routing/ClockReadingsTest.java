@@ -60,6 +60,29 @@ class ClockReadingsTest {
     assertThat(readKey(3).stalenessBoundMillis().orElseThrow()).isBetween(750L, 755L);
   }
 
+  /** Only the client's clock counts the time from the decision's readings to its hedge. */
+  @Test
+  void boundOfAHedgeCountsFromTheReadingsThatItReuses() {
+    // Round trips of 11 ms delay the hedge by 16 ms.
+    cluster.nodes.forEach(each -> each.delay = 10 * MILLISECOND);
+    for (int i = 0; i < 64; i++) {
+      readKey(100);
+    }
+    cluster.runFor(1000);
+    node.isPaused = true;
+
+    for (FakeCluster.Node peer : peers) {
+      peer.bound = 0;
+    }
+    long startNanos = cluster.now;
+
+    ReadResult result = readKey(100);
+
+    assertThat(result.nodeId()).isNotEqualTo(1);
+    assertThat(result.stalenessBoundMillis().orElseThrow() * MILLISECOND)
+        .isGreaterThanOrEqualTo(cluster.now - startNanos);
+  }
+
   @Test
   void answerThatOnlyTheSumMakesStaleNeedsALatestRead() {
     cluster.runFor(5010);
