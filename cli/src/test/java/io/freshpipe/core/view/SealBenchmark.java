@@ -8,31 +8,38 @@ import io.freshpipe.bench.workload.Workload;
 import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.core.history.HistoryContext;
 import io.freshpipe.core.history.PartitionHistory;
+import io.freshpipe.core.history.SegmentSharing;
+import io.freshpipe.core.history.SegmentSharing.Role;
+import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.RemoteFiles;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
  * Measures the CPU time to seal and maintain hours of one mean partition of kestrel.yaml. See
- * journal/sealing-cost.md.
+ * journal/sealing-cost.md. It compares a replica that works alone with a leader and a follower that
+ * share their segments, without a network.
  *
  * <p>The argument is an empty directory.
  */
-final class SealBenchmark implements NodeClock {
+final class SealBenchmark implements NodeClock, RemoteFiles {
   private static final int EVENTS_PER_MINUTE = 9000;
   private static final int MINUTES_PER_ROUND = 128;
   private static final int ROUND_COUNT = 3;
 
   private final BenchmarkHistory workspace;
   private final EventGenerator generator;
-  private final PartitionHistory history;
+  private final Map<Role, PartitionHistory> histories = new EnumMap<>(Role.class);
   private final long[] offsets = {0};
   private long eventCount;
   private long logTimeMillis = END_MILLIS;
@@ -50,9 +57,19 @@ final class SealBenchmark implements NodeClock {
             null,
             null,
             workspace.runtime.files(),
-            null,
+            this,
             _ -> {});
-    history = new PartitionHistory(0, runtime, workspace);
+    SegmentSharing.Settings settings =
+        new SegmentSharing.Settings(
+            0,
+            TimeUnit.MINUTES.toNanos(10),
+            offer -> histories.get(Role.COPIES).getSharing().addOffer(1, offer));
+    for (Role role : Role.values()) {
+      PartitionHistory history = new PartitionHistory(histories.size(), runtime, workspace);
+      history.getSharing().setSettings(settings);
+      history.getSharing().setRole(role);
+      histories.put(role, history);
+    }
   }
 
   public static void main(String[] arguments) throws IOException {
@@ -72,6 +89,20 @@ final class SealBenchmark implements NodeClock {
     return logTimeMillis;
   }
 
+  @Override
+  public List<FileStore.FileInfo> listFiles(int nodeId, String directory) throws IOException {
+    throw new IOException("a follower that copies offered segments lists no directory");
+  }
+
+  @Override
+  public FileStore.Reader openFile(int nodeId, String name) throws IOException {
+    return workspace
+        .runtime
+        .files()
+        .openFile(
+            name.replace(PartitionHistory.getPartitionPath(2), PartitionHistory.getPartitionPath(1)));
+  }
+
   private void runRound() {
     long firstOffset = offsets[0];
     List<List<RecordBatch>> minutes =
@@ -79,22 +110,36 @@ final class SealBenchmark implements NodeClock {
                 () -> Stream.generate(this::generateBatch).limit(EVENTS_PER_MINUTE).toList())
             .limit(MINUTES_PER_ROUND)
             .toList();
-    long sealNanos = 0;
-    long maintenanceNanos = 0;
+    Map<Role, Long> sealNanos = new EnumMap<>(Role.class);
+    Map<Role, Long> maintenanceNanos = new EnumMap<>(Role.class);
     for (List<RecordBatch> batches : minutes) {
       logTimeMillis = batches.getLast().logAppendTime();
       HistoryContext context =
           new HistoryContext(
               batches.getLast().getLastOffset(), 0, List.of(), workspace.catalog, logTimeMillis);
-      sealNanos += measureCpuNanos(() -> history.sealBatches(batches, () -> {}, _ -> {}));
-      maintenanceNanos += measureCpuNanos(() -> history.onTick(context));
+      histories.forEach(
+          (role, history) -> {
+            sealNanos.merge(role, measureCpuNanos(() -> sealBatches(role, batches)), Long::sum);
+            maintenanceNanos.merge(role, measureCpuNanos(() -> history.onTick(context)), Long::sum);
+          });
     }
     long recordCount = offsets[0] - firstOffset;
-    System.out.printf(
-        "a record: seal %d ns, merges and scrubbing %d ns, %.1f bytes%n",
-        sealNanos / recordCount,
-        maintenanceNanos / recordCount,
-        (double) history.getDiskBytes() / offsets[0]);
+    histories.forEach(
+        (role, history) ->
+            System.out.printf(
+                "%s, a record: seal %d ns, merges and scrubbing %d ns, %.1f bytes%n",
+                role,
+                sealNanos.get(role) / recordCount,
+                maintenanceNanos.get(role) / recordCount,
+                (double) history.getDiskBytes() / offsets[0]));
+  }
+
+  private void sealBatches(Role role, List<RecordBatch> batches) {
+    PartitionHistory history = histories.get(role);
+    SegmentSharing.PeerOffer source = history.getSharing().pollSealOffer(0, Long.MAX_VALUE);
+    if (source == null || !history.getSharing().tryCopySeal(source, batches, () -> {}, () -> {})) {
+      history.sealBatches(batches, () -> {}, _ -> {});
+    }
   }
 
   private RecordBatch generateBatch() {
