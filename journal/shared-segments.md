@@ -33,3 +33,25 @@ A copy also needs the follower's own erasure id and partition count in its summa
 | Under 4,096 records | Seals by its own limits. A connection and a TLS handshake would cost more. |
 
 A copy is abandoned, not cancelled. A cancelled task can have published its file, which nothing would delete, and which could keep an erased key.
+
+## Result
+
+`SealBenchmark` gives these ns a record, in its second and third rounds, without a network:
+
+| | alone | leader | follower | three replicas: before | after |
+| --- | --- | --- | --- | --- | --- |
+| seal | 914; 925 | 1,246; 1,239 | 159; 159 | 2,760 | 1,560 |
+| merges and scrubbing | 1,042; 1,185 | 1,362; 1,428 | 116; 151 | 3,340 | 1,660 |
+
+So seals cost 43% less, and merges 50%. The leader's check is a fifth of what remains. Each record crosses the network four more times, at 28 bytes, beside twice at 92 bytes in the log.
+
+On three nodes at load factor 4, with one profile each:
+
+| build | seals, in ns an event | the same at equal speed of the folds | share of the nodes' CPU time |
+| --- | --- | --- | --- |
+| 0.4.0 | 8,333 | 8,333 | 10.4% |
+| followers seal at once under memory pressure | 6,779 | 7,820 | 10.8% |
+| they wait until half of the heap share (kept) | 4,398 | 5,170 | 7.3% |
+
+**The first version gained almost nothing.** We took memory pressure for an exception. With a heap of 2.4 GiB, unsealed entries pass a third of their share at load factor 1.5, and from there most seals are early ones.
+The shares are of a total that other changes reduced by a quarter. Runs of 2 minutes include no merge.

@@ -100,7 +100,8 @@ final class SealBenchmark implements NodeClock, RemoteFiles {
         .runtime
         .files()
         .openFile(
-            name.replace(PartitionHistory.getPartitionPath(2), PartitionHistory.getPartitionPath(1)));
+            name.replace(
+                PartitionHistory.getPartitionPath(2), PartitionHistory.getPartitionPath(1)));
   }
 
   private void runRound() {

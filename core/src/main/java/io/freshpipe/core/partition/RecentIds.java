@@ -366,6 +366,10 @@ final class RecentIds {
     backfillIndex.shrinkNextShard();
   }
 
+  int getSlotCount() {
+    return liveSlots.getSlotCount() + backfillSlots.getSlotCount();
+  }
+
   /** Returns the number of records that the next search must first index. */
   int getUnindexedCount() {
     return liveIndex.getUnindexedCount() + backfillIndex.getUnindexedCount();

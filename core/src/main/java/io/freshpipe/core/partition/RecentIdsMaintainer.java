@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Loads a replica's {@link RecentIds} from history, and keeps it in step with the log. No answer
- * waits for a follower's table, so a worker adds its ids in bulk, and indexes them only after an
- * election.
+ * waits for a follower's table, so a worker adds its ids in bulk, and indexes them after an
+ * election, unless they are so many that writes would wait long for that.
  */
 final class RecentIdsMaintainer {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecentIdsMaintainer.class);
@@ -26,10 +26,16 @@ final class RecentIdsMaintainer {
   /** A follower's ids wait this long for a task, and its eviction for the end of one. */
   private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
 
-  /** If the workers are this slow, the event loop of a new leader builds the index. */
-  private static final long MAX_INDEX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  /** If the workers are this slow, the event loop of a new leader helps to build the index. */
+  private static final long MAX_INDEX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** The event loop indexes this many ids in about 0.1 ms. */
+  /** These take about 1 ms, so the loop still answers reads and heartbeats. */
+  private static final int INLINE_SLICES_PER_CALL = 2;
+
+  /** A new leader indexes this many ids in about 8 ms. A follower with more keeps an index. */
+  private static final int MAX_UNINDEXED_RECORDS = 1 << 17;
+
+  /** The event loop indexes this many ids in about 0.3 ms. */
   private static final int MAX_INLINE_INDEXED_RECORDS = 4096;
 
   private static final int MIN_TASK_RECORDS = 2048;
@@ -48,6 +54,7 @@ final class RecentIdsMaintainer {
   private @Nullable RecentIds table;
   // The table that a worker is filling.
   private @Nullable RecentIds loadingTable;
+  private long evictedNanos;
 
   // A follower's batches that are not yet in the table: those of the task, and then these.
   private @Nullable IdLoadTask insertTask;
@@ -122,7 +129,11 @@ final class RecentIdsMaintainer {
   /** Returns whether a leader's writes should wait for a worker that indexes the ids. */
   boolean awaitsIndex() {
     if (insertTask != null && insertTask.buildsIndex()) {
-      return host.getNowNanos() - insertStartNanos < MAX_INDEX_WAIT_NANOS;
+      boolean isOverdue = host.getNowNanos() - insertStartNanos >= MAX_INDEX_WAIT_NANOS;
+      for (int i = 0; isOverdue && insertTask != null && i < INLINE_SLICES_PER_CALL; i++) {
+        insertTask = insertTask.runSlice() == null ? insertTask : null;
+      }
+      return insertTask != null;
     }
     finishInsertTask();
     if (table == null
@@ -148,7 +159,8 @@ final class RecentIdsMaintainer {
       batchCount--;
     }
     if (batchCount > 0) {
-      startInsertTask(takePendingBatches(ids, batchCount, false));
+      startInsertTask(
+          takePendingBatches(ids, batchCount, ids.getSlotCount() > MAX_UNINDEXED_RECORDS));
     }
   }
 
@@ -198,14 +210,15 @@ final class RecentIdsMaintainer {
     }
   }
 
-  /** Evicts from the loaded table, and frees a follower's indexes. */
+  /** Evicts from the loaded table, and frees a follower's small indexes. */
   void evictIds(RecentIds.EvictionLimit limit, long nowNanos) {
-    if (insertTask != null && nowNanos - insertStartNanos < MAX_DELAY_NANOS) {
+    if (insertTask != null && nowNanos - evictedNanos < MAX_DELAY_NANOS) {
       return;
     }
+    evictedNanos = nowNanos;
     finishInsertTask();
     RecentIds ids = Objects.requireNonNull(table);
-    if (!log.getGroup().isLeader()) {
+    if (!log.getGroup().isLeader() && ids.getSlotCount() < MAX_UNINDEXED_RECORDS / 2) {
       ids.dropIndexes();
     }
     ids.evictIds(limit);
@@ -306,7 +319,7 @@ final class RecentIdsMaintainer {
     executor.submitTask(
         WorkClass.RECOVERY,
         selectJobId(),
-        createLoadTask(batches, ids, false),
+        createLoadTask(batches, ids, ids.getSlotCount() > MAX_UNINDEXED_RECORDS),
         _ -> {
           if (Objects.equals(loadingTable, ids)) {
             loadUnsealedIds(ids, commitIndex, lastOffset, byteCount);

@@ -46,6 +46,27 @@ class FollowerIdsTest {
   }
 
   @Test
+  void followerWithManyIdsNeedsNoWorkerAfterAnElection() {
+    test.applyPipeline(1, PIPELINE);
+    test.timeline.runFor(5 * SECOND);
+    SimulatedClient client = test.connectClient();
+    List<Map<String, Object>> events = createEvents(140_000);
+    test.writeEvents(client, "payments", events);
+    test.timeline.runFor(10 * SECOND);
+    for (SimulatedMachine machine : test.cluster.getMachines()) {
+      machine.getProcess().setWorkersStalled(WorkClass.SEALING, true);
+    }
+    SimulatedProcess leader = test.cluster.findProcess(1);
+    long startMillis = test.timeline.getWallMillis();
+
+    leader.getNode().beginShutdown();
+    test.waitUntil(() -> !NodeInspector.findGroup(leader.getNode(), 0).isLeader());
+
+    assertDuplicates(client, events.subList(0, 100));
+    assertThat(test.timeline.getWallMillis() - startMillis).isLessThan(100);
+  }
+
+  @Test
   void followerReservesTheMemoryThatItWouldNeedAsTheLeader() {
     test.applyPipeline(1, PIPELINE);
     test.timeline.runFor(5 * SECOND);
