@@ -64,3 +64,7 @@ An erased record supersedes nothing. Otherwise an erased version 9 would remove 
 ## Clients of 0.4.0
 
 They cannot skip anything inside the catalog, so `StreamExtensions` is an optional field of the routing response. To them a table is a stream whose events lack `$id`, and a view with a feature `$exists`.
+
+## Load
+
+`table load` wrote 10,000,000 CSV rows in 53 s, in one run. Three nodes with 60 partitions and the command shared 6 CPUs of a busy host. The nodes used 198 s of CPU in all, and the command 91 s. Each node then had 479 MB on disk.

@@ -10,6 +10,7 @@ from .results import (
     STATUS_RANKS,
     Context,
     Explanation,
+    LookupResult,
     ReadResult,
     ReadStatus,
     StoredEvent,
@@ -76,6 +77,12 @@ def parse_write_result(result: Mapping[str, Any]) -> WriteResult:
         result.get("offsets", {}),
         result.get("error"),
         result.get("conflict", False),
+        {
+            name: LookupResult(
+                ReadStatus(lookup["status"]), lookup.get("staleness_bound_ms"), lookup.get("error")
+            )
+            for name, lookup in result.get("lookups", {}).items()
+        },
     )
 
 

@@ -26,6 +26,15 @@ STATUS_RANKS = {status: rank for rank, status in enumerate(ReadStatus)}
 
 
 @dataclass(frozen=True)
+class LookupResult:
+    """How a write filled a field. REFUSED means that the lookup failed, and comes with `error`."""
+
+    status: ReadStatus
+    staleness_bound_ms: int | None = None
+    error: str | None = None
+
+
+@dataclass(frozen=True)
 class WriteResult:
     """The result of one event. `source_time` and `offsets` are set if it is acknowledged.
 
@@ -37,6 +46,7 @@ class WriteResult:
     offsets: Mapping[str, int] = field(default_factory=dict)
     error: str | None = None
     conflict: bool = False
+    lookups: Mapping[str, LookupResult] = field(default_factory=dict)
 
     @property
     def is_acknowledged(self) -> bool:

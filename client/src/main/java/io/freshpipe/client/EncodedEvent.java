@@ -34,6 +34,8 @@ public final class EncodedEvent {
   private final boolean isExpired;
   // The entities that a write of the event reaches, or null for all.
   private final @Nullable Predicate<String> selection;
+  // Null until a write needs lookups, or divides an event of a stream that has some.
+  private final @Nullable LookupValues lookupValues;
 
   /**
    * The event's copy for one key, in the format of {@code RecordCursor}.
@@ -93,7 +95,9 @@ public final class EncodedEvent {
       @Nullable EventLayout layout,
       boolean hasConvertedValue,
       boolean isExpired,
-      @Nullable Predicate<String> selection) {
+      @Nullable Predicate<String> selection,
+      @Nullable LookupValues lookupValues) {
+    this.lookupValues = lookupValues;
     this.records = records;
     this.eventTime = eventTime;
     this.error = error;
@@ -109,7 +113,7 @@ public final class EncodedEvent {
    * Creates an event that a write reports as {@code REJECTED}, such as a row that did not parse.
    */
   public static EncodedEvent createInvalid(String error) {
-    return new EncodedEvent(List.of(), 0, error, 0, null, null, false, false, null);
+    return new EncodedEvent(List.of(), 0, error, 0, null, null, false, false, null, null);
   }
 
   static EncodedEvent createExpired(StreamSchema stream, long eventTime, long expiryTime) {
@@ -119,7 +123,7 @@ public final class EncodedEvent {
             + Instant.ofEpochMilli(eventTime)
             + " is older than the stream's retention, which starts at "
             + Instant.ofEpochMilli(expiryTime);
-    return new EncodedEvent(List.of(), 0, error, 0, null, null, false, true, null);
+    return new EncodedEvent(List.of(), 0, error, 0, null, null, false, true, null, null);
   }
 
   static EncodedEvent createValid(List<KeyRecord> records, long eventTime) {
@@ -132,7 +136,16 @@ public final class EncodedEvent {
       @Nullable EventLayout layout,
       boolean hasConvertedValue) {
     return new EncodedEvent(
-        List.copyOf(records), eventTime, null, 0, null, layout, hasConvertedValue, false, null);
+        List.copyOf(records),
+        eventTime,
+        null,
+        0,
+        null,
+        layout,
+        hasConvertedValue,
+        false,
+        null,
+        null);
   }
 
   EncodedEvent withInput(Input newInput, int newUnknownFieldCount) {
@@ -145,7 +158,8 @@ public final class EncodedEvent {
         layout,
         hasConvertedValue,
         isExpired,
-        selection);
+        selection,
+        lookupValues);
   }
 
   /**
@@ -164,7 +178,8 @@ public final class EncodedEvent {
             layout,
             hasConvertedValue,
             false,
-            i == 0 ? selectWithNewKeys(entity, countWrittenKeys()) : entity::equals);
+            i == 0 ? selectWithNewKeys(entity, countWrittenKeys()) : entity::equals,
+            lookupValues);
       }
     }
     return error == null ? createInvalid("the event has no key of entity '" + entity + "'") : this;
@@ -180,6 +195,9 @@ public final class EncodedEvent {
    * {@code keyCount} go with the first record.
    */
   public List<EncodedEvent> splitByKey(int keyCount) {
+    if (lookupValues == null && layout != null && layout.getSchema().hasActiveLookups()) {
+      return withLookupValues(new LookupValues()).splitByKey(keyCount);
+    }
     if (layout == null || keyCount >= countWrittenKeys()) {
       return records.stream().map(record -> selectEntity(record.entity())).toList();
     }
@@ -189,6 +207,53 @@ public final class EncodedEvent {
         .filter(record -> !isInFirstPart.test(record.entity()))
         .forEach(record -> parts.add(selectEntity(record.entity())));
     return parts;
+  }
+
+  /** For the client's routing. Returns the event, which takes its lookups from {@code values}. */
+  public EncodedEvent withLookupValues(LookupValues values) {
+    return values.equals(lookupValues)
+        ? this
+        : new EncodedEvent(
+            records,
+            eventTime,
+            error,
+            unknownFieldCount,
+            input,
+            layout,
+            hasConvertedValue,
+            isExpired,
+            selection,
+            values);
+  }
+
+  public @Nullable LookupValues getLookupValues() {
+    return lookupValues;
+  }
+
+  /**
+   * Returns the event's stream in {@code catalog} if the records lack one of its lookups, or null.
+   */
+  public @Nullable StreamSchema findStreamWithMissingLookup(Catalog catalog) {
+    StreamSchema stream = layout == null ? null : catalog.findStream(layout.getSchema().id());
+    if (stream == null || !stream.hasActiveLookups() || !matchesCatalog(catalog)) {
+      return null;
+    }
+    RecordCursor record = RecordCursor.openRecord(records.get(0).bytes());
+    return stream.findMissingLookup(record) == null ? null : stream;
+  }
+
+  EncodedEvent withRecords(List<KeyRecord> newRecords, EventLayout newLayout) {
+    return new EncodedEvent(
+        List.copyOf(newRecords),
+        eventTime,
+        null,
+        unknownFieldCount,
+        input,
+        newLayout,
+        hasConvertedValue,
+        false,
+        selection,
+        lookupValues);
   }
 
   /** Applies this event's {@link #selectEntity} to {@code newEncoding}. */
@@ -212,7 +277,8 @@ public final class EncodedEvent {
             layout,
             hasConvertedValue,
             false,
-            newSelection);
+            newSelection,
+            lookupValues);
   }
 
   EncodedEvent withAddedRecords(EventLayout newLayout, List<KeyRecord> addedRecords) {
@@ -229,7 +295,8 @@ public final class EncodedEvent {
         newLayout,
         hasConvertedValue,
         false,
-        selection);
+        selection,
+        lookupValues);
   }
 
   private Predicate<String> selectWithNewKeys(String entity, int keyCount) {

@@ -3,6 +3,7 @@ package io.freshpipe.client;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.Lookup;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.TableSchema;
 import io.freshpipe.protocol.record.RecordWriter;
@@ -132,6 +133,11 @@ public final class EventBuilder {
         return EncodedEvent.createExpired(schema, eventTime, retentionStart);
       }
       requireVersion();
+      for (Lookup lookup :
+          importStartMillis.isPresent() ? List.<Lookup>of() : schema.getLookups()) {
+        isPresent[lookup.fieldIndex()] = false;
+        isPresent[lookup.failureFieldIndex()] = false;
+      }
       clearEmptyKeys();
       recordWriter.beginEvent(eventId.getBytes(StandardCharsets.UTF_8), eventTime);
       for (int i = 0; i < isPresent.length; i++) {
@@ -227,6 +233,9 @@ public final class EventBuilder {
 
   /** Only {@link #clearEmptyKeys} turns an empty string of a string field into null. */
   private @Nullable Object convertField(int fieldIndex, @Nullable Object value) {
+    if (importStartMillis.isEmpty() && schema.isLookedUp(fieldIndex)) {
+      return null;
+    }
     InputProperty property = mapping.getProperties().get(fieldIndex);
     return property.type() == FieldType.STRING && "".equals(value)
         ? value

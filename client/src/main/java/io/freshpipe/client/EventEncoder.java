@@ -82,11 +82,31 @@ public final class EventEncoder {
   }
 
   /**
-   * Encodes an event by its names against the current catalog, if that could change it. An event
-   * whose input cannot be recovered is returned unchanged, and fails {@link
-   * EncodedEvent#matchesCatalog}.
+   * Encodes an event by its names against the current catalog, if that could change it, and fills
+   * in its {@link LookupValues}. An event whose input cannot be recovered is returned unchanged,
+   * and fails {@link EncodedEvent#matchesCatalog}.
    */
   public EncodedEvent encodeAgain(EncodedEvent event) {
+    EncodedEvent current = encodeByNames(event);
+    LookupValues values = event.getLookupValues();
+    if (values == null || current.getError() != null) {
+      return current;
+    }
+    current = current.withLookupValues(values);
+    StreamSchema stream =
+        current.findStreamWithMissingLookup(Objects.requireNonNull(tableSupplier.get()).catalog());
+    if (stream == null) {
+      return current;
+    }
+    EventLayout layout = Objects.requireNonNull(current.getLayout());
+    boolean hasAllFields = layout.getSchema().fields().size() == stream.fields().size();
+    return values.fillEvent(
+        current,
+        stream,
+        hasAllFields ? layout : new EventLayout(getMapping(stream), OptionalLong.empty()));
+  }
+
+  private EncodedEvent encodeByNames(EncodedEvent event) {
     EncodedEvent.Input input = event.getInput();
     EventLayout layout = event.getLayout();
     if (layout != null) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param conflict whether a {@code DUPLICATE}'s fields differ from the stored copy's, which wins
  * @param addedKeyCount how many of the event's keys did not have it before this write. A {@code
  *     DUPLICATE} adds keys if the client had to resend it, or if the stored copy names other keys.
+ * @param lookups by field, how this write filled it. A {@code DUPLICATE} keeps the stored values.
  */
 public record WriteResult(
     WriteStatus status,
@@ -23,7 +24,19 @@ public record WriteResult(
     @Nullable String error,
     boolean late,
     boolean conflict,
-    int addedKeyCount) {
+    int addedKeyCount,
+    Map<String, LookupResult> lookups) {
+  public WriteResult(
+      WriteStatus status,
+      long sourceTime,
+      Map<String, Long> offsets,
+      @Nullable String error,
+      boolean late,
+      boolean conflict,
+      int addedKeyCount) {
+    this(status, sourceTime, offsets, error, late, conflict, addedKeyCount, Map.of());
+  }
+
   public WriteResult(
       WriteStatus status, long sourceTime, Map<String, Long> offsets, @Nullable String error) {
     this(
@@ -43,7 +56,12 @@ public record WriteResult(
   /** Returns the result for an event at or below its source's watermark. */
   public WriteResult markLate() {
     return new WriteResult(
-        status, sourceTime, offsets, error, isAcknowledged(), conflict, addedKeyCount);
+        status, sourceTime, offsets, error, isAcknowledged(), conflict, addedKeyCount, lookups);
+  }
+
+  public WriteResult withLookups(Map<String, LookupResult> newLookups) {
+    return new WriteResult(
+        status, sourceTime, offsets, error, late, conflict, addedKeyCount, newLookups);
   }
 
   public boolean isAcknowledged() {

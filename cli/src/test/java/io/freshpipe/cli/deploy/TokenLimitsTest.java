@@ -196,6 +196,7 @@ class TokenLimitsTest {
         "views: {other: {version: 1, entity: card, features: {count: {stream: fraud_events, function: count, window: 1h}}}}",
         "views: {fraud_leak: {version: 1, entity: card, features: {count: {stream: payments, function: count, window: 1h}}}}",
         "streams: {payments: {fields: {note: string}}}",
+        "streams: {fraud_events: {fields: {note: string}, lookups: {note: {table: merchants, key: card_id, field: note}}}}",
         "streams: {other: {retention: 1d, fields: {id: string}, keys: {card: id}}}",
         "tables: {other: {key: id, fields: {id: string, note: string}}}",
       })

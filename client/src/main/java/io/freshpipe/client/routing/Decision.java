@@ -191,6 +191,12 @@ final class Decision {
   }
 
   private void startReads() {
+    long lookupDeadline = startedAt + options.timeout().toNanos() / 2;
+    if (write != null && write.tryAwaitLookups(lookupDeadline, checkWaiter)) {
+      isStarted = false;
+      advanceTimer.scheduleAt(deadline);
+      return;
+    }
     if (!reads.isEmpty() && context.offsetChecker().tryAwaitCheck(session, checkWaiter)) {
       isStarted = false;
       advanceTimer.scheduleAt(deadline);

@@ -3,6 +3,7 @@ package io.freshpipe.client.routing;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.EncodedEvent.KeyRecord;
 import io.freshpipe.client.EventEncoder;
+import io.freshpipe.client.KeyListener;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.Limits;
 import io.freshpipe.client.ReadArgumentEncoder;
@@ -25,7 +26,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The event of a {@link Decision}: its write, and the reads of the positions before it. */
-final class DecisionWrite implements RecordListener {
+final class DecisionWrite implements RecordListener, KeyListener {
   /**
    * Once a key has its answer, the others get this much time since it was sent. Otherwise the
    * answer would expire while a slow partition uses up a long timeout.
@@ -53,6 +54,7 @@ final class DecisionWrite implements RecordListener {
   private List<KeyRecord> records = List.of();
   private Runnable changeListener = () -> {};
   private Supplier<@Nullable String> readValidator = () -> null;
+  private @Nullable LookupTask lookupTask;
   private @Nullable WriteOperation operation;
   private @Nullable WriteResult result;
 
@@ -167,6 +169,20 @@ final class DecisionWrite implements RecordListener {
     return null;
   }
 
+  /**
+   * Starts the event's missing lookups, and returns whether {@code callback} will run after them.
+   * Those without an answer at {@code lookupDeadline} fail, so that the decision is still made.
+   */
+  boolean tryAwaitLookups(long lookupDeadline, Runnable callback) {
+    LookupGate gate = router.getLookupGate();
+    if (isStarted() || context.routing().findTable() == null || !gate.isInUse()) {
+      return false;
+    }
+    lookupTask = gate.createTask(lookupDeadline, callback);
+    event = gate.addEvent(event, lookupTask);
+    return lookupTask.isPending();
+  }
+
   /** Encodes the event against the current catalog, before its keys are used. */
   void encodeEvent() {
     if (!isStarted()) {
@@ -180,6 +196,10 @@ final class DecisionWrite implements RecordListener {
     long version = context.routing().getTable().metadataVersion();
     EncodedEvent current = version == encodedVersion ? event : encoder.encodeAgain(event);
     encodedVersion = version;
+    replaceEvent(current);
+  }
+
+  private void replaceEvent(EncodedEvent current) {
     if (!current.equals(event)) {
       event = current;
       records = encoder.encodeValidFields(current);
@@ -314,7 +334,7 @@ final class DecisionWrite implements RecordListener {
     operation =
         router.write(
             List.of(event),
-            WriteOptions.DEFAULT.withSession(session).withTimeout(timeout),
+            WriteOptions.DEFAULT.withSession(session).withTimeout(timeout).withKeyListener(this),
             calledAt,
             this,
             results -> {
@@ -359,6 +379,9 @@ final class DecisionWrite implements RecordListener {
   /** Ends the write as its timeout would, unless it has a result. */
   WriteResult finishWrite(Duration timeout) {
     overdueTimer.cancel();
+    if (lookupTask != null) {
+      lookupTask.cancel();
+    }
     if (result == null && operation != null) {
       router.expireOperation(operation, timeout);
     } else if (result == null) {
@@ -370,6 +393,17 @@ final class DecisionWrite implements RecordListener {
   @Override
   public @Nullable String findCatalogError() {
     return readValidator.get();
+  }
+
+  @Override
+  public void onKeyAcknowledged(int eventIndex, String entity) {}
+
+  /** The router has made the lookups that the stream gained during the call. */
+  @Override
+  public void onEventEncodedAgain(int eventIndex, EncodedEvent newEvent) {
+    if (newEvent.getLookupValues() != null && newEvent.getError() == null) {
+      replaceEvent(newEvent);
+    }
   }
 
   @Override

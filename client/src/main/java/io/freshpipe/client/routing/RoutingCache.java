@@ -100,7 +100,10 @@ final class RoutingCache {
     partitionCountListeners.add(listener);
   }
 
-  /** Runs {@code listener} whenever a stream has more written keys than in the previous table. */
+  /**
+   * Runs {@code listener} whenever a stream has more written keys or lookups than in the previous
+   * table.
+   */
   void addWrittenKeyListener(Runnable listener) {
     writtenKeyListeners.add(listener);
   }
@@ -236,7 +239,10 @@ final class RoutingCache {
       }
       fingerprints.clear();
       boolean changesCount = table != null && newTable.replicas().size() != getPartitionCount();
-      boolean addsKey = table != null && addsWrittenKey(table.catalog(), newTable.catalog());
+      boolean addsKey =
+          table != null
+              && (addsWrittenKey(table.catalog(), newTable.catalog())
+                  || LookupGate.addsLookup(table.catalog(), newTable.catalog()));
       table = newTable;
       if (changesCount) {
         partitionCountListeners.forEach(Runnable::run);

@@ -125,12 +125,17 @@ public final class RoutingCore {
             new DecisionAdmission(),
             new OffsetChecker(scheduler, pool, routing));
     encoder = new EventEncoder(routing::findTable, routing::getClusterTimeMillis);
-    liveWrites = new WriteRouter(context, WriteRouter.LIVE, encoder, config.maxLinger());
+    LookupReads lookupReads = new LookupReads(scheduler, this::read);
+    liveWrites =
+        new WriteRouter(context, WriteRouter.LIVE, encoder, lookupReads, config.maxLinger());
     liveWrites.enableRelays(new RelayGroups(context, random));
     forwarder = new WriteForwarder(context);
-    copyWrites = new WriteRouter(context, WriteRouter.BACKFILL, encoder, config.maxLinger());
-    backfillWrites = new WriteRouter(context, WriteRouter.BACKFILL, encoder, config.maxLinger());
-    decisionWrites = new WriteRouter(context, WriteRouter.DECISION, encoder, Duration.ZERO);
+    copyWrites =
+        new WriteRouter(context, WriteRouter.BACKFILL, encoder, lookupReads, config.maxLinger());
+    backfillWrites =
+        new WriteRouter(context, WriteRouter.BACKFILL, encoder, lookupReads, config.maxLinger());
+    decisionWrites =
+        new WriteRouter(context, WriteRouter.DECISION, encoder, lookupReads, Duration.ZERO);
     selector = new ReplicaSelector(context, random, config.preferredNodeId(), config.zone());
   }
 

@@ -3,6 +3,7 @@ package io.freshpipe.client.routing;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.EventEncoder;
 import io.freshpipe.client.KeyListener;
+import io.freshpipe.client.LookupValues;
 import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One call's events, from submission until each has a result. */
@@ -36,6 +38,7 @@ final class WriteOperation {
 
   // The number of earlier operations of its router.
   private final long index;
+  private final boolean isBackfill;
   private List<EncodedEvent> events;
   private WriteOptions options;
   private final Counters counters;
@@ -94,6 +97,10 @@ final class WriteOperation {
 
     EncodedEvent getEvent() {
       return event;
+    }
+
+    WriteOperation getOperation() {
+      return WriteOperation.this;
     }
 
     long getOperationIndex() {
@@ -158,6 +165,12 @@ final class WriteOperation {
         failOutdatedRecord(table.catalog());
       } else {
         encodeAgain(addedSink);
+      }
+      // The leader would refuse the record's whole batch.
+      if (!isBackfill
+          && error == null
+          && event.findStreamWithMissingLookup(table.catalog()) != null) {
+        fail("the event's stream gained a lookup during the write; send it again", false);
       }
     }
 
@@ -307,6 +320,7 @@ final class WriteOperation {
 
   WriteOperation(
       long index,
+      boolean isBackfill,
       List<EncodedEvent> events,
       WriteOptions options,
       CoreContext context,
@@ -315,6 +329,7 @@ final class WriteOperation {
       Consumer<WriteOperation> timeoutHandler,
       Consumer<List<WriteResult>> callback) {
     this.index = index;
+    this.isBackfill = isBackfill;
     this.events = new ArrayList<>(events);
     this.options = options;
     this.callback = callback;
@@ -360,6 +375,25 @@ final class WriteOperation {
   /** Makes the events of unknown streams {@code UNKNOWN}, since those streams may exist. */
   void markCatalogUnconfirmed() {
     isCatalogUnconfirmed = true;
+  }
+
+  List<EncodedEvent> getEvents() {
+    return events;
+  }
+
+  /** {@code operator} must keep each event's records. */
+  void replaceEvents(UnaryOperator<EncodedEvent> operator) {
+    if (!isComplete) {
+      events.replaceAll(operator);
+    }
+  }
+
+  @Nullable Object getProducer() {
+    return options.producer();
+  }
+
+  long getPacingDeadline() {
+    return pacingDeadline;
   }
 
   List<PendingRecord> getRecords() {
@@ -561,10 +595,12 @@ final class WriteOperation {
     for (EncodedEvent event : events) {
       int end = start + event.getRecords().size();
       String error = event.getError();
-      results.add(
+      WriteResult result =
           error == null
               ? combineOutcomes(records.subList(start, end))
-              : createInvalidResult(event, error));
+              : createInvalidResult(event, error);
+      LookupValues values = event.getLookupValues();
+      results.add(values == null ? result : result.withLookups(values.getResults()));
       start = end;
     }
     return Collections.unmodifiableList(results);

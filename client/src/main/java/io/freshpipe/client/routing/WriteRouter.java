@@ -45,6 +45,7 @@ final class WriteRouter {
   private final Deque<QueuedOperation> queuedOperations = new ArrayDeque<>();
   private final Map<Integer, List<PartitionWriter>> writersByPartition = new HashMap<>();
   private final NodeQueues nodeQueues;
+  private final LookupGate lookupGate;
   private final LateDecisionOrder lateDecisionOrder;
   private final ShedRecords shedRecords;
   private BufferSpace bufferSpace = BufferSpace.UNLIMITED;
@@ -109,7 +110,13 @@ final class WriteRouter {
     }
   }
 
-  WriteRouter(CoreContext context, Profile profile, EventEncoder encoder, Duration maxLinger) {
+  WriteRouter(
+      CoreContext context,
+      Profile profile,
+      EventEncoder encoder,
+      LookupReads lookupReads,
+      Duration maxLinger) {
+    lookupGate = new LookupGate(context, encoder, lookupReads, profile);
     this.context = context;
     this.profile = profile;
     this.encoder = encoder;
@@ -127,20 +134,26 @@ final class WriteRouter {
   }
 
   /**
-   * Adds the records of the keys whose rekey has ended to the unacknowledged events, in submission
-   * order, so that no later event of such a key overtakes one.
+   * Adds the records of the keys whose rekey has ended, and new lookups, to the unacknowledged
+   * events, in submission order, so that no later event of such a key overtakes one.
    */
   private void addNewKeys() {
     List<PendingRecord> records = drainRecords();
     records.sort(
         Comparator.comparingLong(PendingRecord::getOperationIndex)
             .thenComparingInt(PendingRecord::getEventIndex));
-    for (PendingRecord record : records) {
-      if (!record.isSettled()) {
-        record.updateEncoding(context.routing().getTable(), this::routeRecord);
-      }
-      routeRecord(record);
+    if (lookupGate.isInUse()) {
+      lookupGate.readmitRecords(records, this::updateAndRouteRecord);
+    } else {
+      records.forEach(this::updateAndRouteRecord);
     }
+  }
+
+  private void updateAndRouteRecord(PendingRecord record) {
+    if (!record.isSettled()) {
+      record.updateEncoding(context.routing().getTable(), this::routeRecord);
+    }
+    routeRecord(record);
   }
 
   private List<PendingRecord> drainRecords() {
@@ -183,6 +196,7 @@ final class WriteRouter {
     WriteOperation operation =
         new WriteOperation(
             operationCount++,
+            profile.isBackfill(),
             events,
             options,
             context,
@@ -264,6 +278,10 @@ final class WriteRouter {
 
   void recordRelayFailure(int relayId, int leaderId) {
     Objects.requireNonNull(relayGroups).recordFailure(relayId, leaderId);
+  }
+
+  LookupGate getLookupGate() {
+    return lookupGate;
   }
 
   NodeQueues getNodeQueues() {
@@ -403,6 +421,8 @@ final class WriteRouter {
       queuedOperations.remove();
       if (head.operation.isComplete()) {
         context.routing().cancelWaiter(head);
+      } else if (lookupGate.isInUse()) {
+        lookupGate.admitOperation(head.operation, () -> dispatchOperation(head.operation));
       } else {
         dispatchOperation(head.operation);
       }
@@ -422,8 +442,11 @@ final class WriteRouter {
   void expireOperation(WriteOperation operation, Duration timeout) {
     String expiry = context.scheduler().describeExpiry(timeout);
     List<PendingRecord> records = operation.getRecords();
+    String lookupError = lookupGate.describeWait(operation);
     operation.expire(
-        "no routing table arrived " + expiry + ": " + context.routing().getLastError(),
+        lookupError != null
+            ? "the event was not sent " + expiry + ": " + lookupError
+            : "no routing table arrived " + expiry + ": " + context.routing().getLastError(),
         record ->
             "partition "
                 + record.getPartition()
@@ -432,6 +455,7 @@ final class WriteRouter {
                 + ": "
                 + getWriter(record).getLastError(record));
     records.forEach(record -> getWriter(record).dropAbandonedRecords());
+    lookupGate.removeOperation(operation);
     dispatchQueuedOperations();
   }
 

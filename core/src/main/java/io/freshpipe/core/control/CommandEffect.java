@@ -86,8 +86,14 @@ record CommandEffect(
       return Objects.requireNonNull(
           new CompilationTask<>(
                   () ->
-                      computeEffect(
-                          command, metadata, timeMillis, oversizedGroupIds, fullHistoryViewIds))
+                      TableCommands.keepLookupSources(
+                          command,
+                          computeEffect(
+                              command,
+                              metadata,
+                              timeMillis,
+                              oversizedGroupIds,
+                              fullHistoryViewIds)))
               .runSlice());
     } catch (MalformedDataException e) {
       LOGGER.error("evaluating the command {} failed", command.getClass().getSimpleName(), e);
@@ -182,7 +188,7 @@ record CommandEffect(
         && applied.catalog().streams().stream().anyMatch(StreamExtensions::hasExtension)) {
       return changeNothing(
           Status.CONFLICT,
-          "tables need every node on 0.5.0 or later; run 'freshpipe finalize-upgrade' first");
+          "tables and lookups need every node on 0.5.0 or later; run 'freshpipe finalize-upgrade' first");
     }
     String excludedName = new NamePatterns(apply.allowedNames()).findExcludedName(catalog, applied);
     if (excludedName != null) {

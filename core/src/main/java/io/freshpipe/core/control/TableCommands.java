@@ -1,11 +1,15 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.core.control.AdminResult.Status;
+import io.freshpipe.core.pipeline.LookupCheck;
+import io.freshpipe.core.pipeline.PipelineException;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import org.jspecify.annotations.Nullable;
 
-/** The effects of commands on tables, whose stream and view change only together. */
+/**
+ * The effects of commands on tables, whose stream and view change only together, and on lookups.
+ */
 final class TableCommands {
   private TableCommands() {}
 
@@ -24,6 +28,24 @@ final class TableCommands {
             Status.BAD_REQUEST,
             "%s is a table, which has no versions to manage; 'freshpipe drop --table %1$s' deletes it"
                 .formatted(name));
+  }
+
+  /** Returns {@code effect}, or a refusal if it takes from a lookup what that reads. */
+  static CommandEffect keepLookupSources(AdminCommand command, CommandEffect effect) {
+    Catalog catalog = effect.catalog();
+    try {
+      if (catalog != null
+          && (command instanceof AdminCommand.ViewCommand
+              || command instanceof AdminCommand.DropView
+              || command instanceof AdminCommand.DropTable)) {
+        LookupCheck.checkLookups(catalog);
+      }
+      return effect;
+    } catch (PipelineException e) {
+      return CommandEffect.changeNothing(
+          Status.CONFLICT,
+          "this would break " + e.getMessage() + "; first apply the lookup as 'none'");
+    }
   }
 
   static CommandEffect dropTable(String name, Catalog catalog) {

@@ -163,7 +163,23 @@ final class Binder {
       throw new ExpressionException(
           quoteText(name) + " is a list, which only list_contains can read");
     }
-    return new Term.Input(variable.type(), index);
+    Term input = new Term.Input(variable.type(), index);
+    if (variable.failureIndex() == Scope.Variable.NO_FAILURE_INDEX) {
+      return input;
+    }
+    inputIndexes.set(variable.failureIndex());
+    Term failure =
+        new Term.Call(
+            variable.type(),
+            "("
+                + CodeGenerator.getJavaType(variable.type())
+                + ") EvaluationException.throwError($c)",
+            List.of(),
+            "the lookup of " + variable.name() + " failed");
+    return new Term.Case(
+        variable.type(),
+        List.of(new Term.Input(BOOLEAN, variable.failureIndex())),
+        List.of(failure, input));
   }
 
   /** Returns the index of a variable, and records its use. */

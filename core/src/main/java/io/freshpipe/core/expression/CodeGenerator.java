@@ -33,6 +33,7 @@ final class CodeGenerator {
   String getClassBody() {
     return """
       import io.freshpipe.core.expression.*;
+      import io.freshpipe.protocol.Utf8Strings;
       import io.freshpipe.protocol.record.FieldValues;
       public Object[] constants;
       public void evaluate(FieldValues input, Value result) {
@@ -192,6 +193,13 @@ final class CodeGenerator {
   private String addConstant(Object constant) {
     constants.add(constant);
     return "constants[" + (constants.size() - 1) + "]";
+  }
+
+  /**
+   * Returns the class whose instance a {@link Term.Call} of {@code type} can have as its result.
+   */
+  static String getJavaType(FieldType type) {
+    return type == FieldType.STRING ? "byte[]" : getAccessorSuffix(type);
   }
 
   private static String formatBits(long bits) {

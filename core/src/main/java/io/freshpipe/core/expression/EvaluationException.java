@@ -8,6 +8,11 @@ public final class EvaluationException extends ArithmeticException {
     super(message);
   }
 
+  /** Lets generated code fail inside an expression. */
+  public static Object throwError(Object message) {
+    throw new EvaluationException((String) message);
+  }
+
   /** Skips the stack trace, since every event of a stream can fail. */
   @Override
   public synchronized Throwable fillInStackTrace() {

@@ -51,7 +51,8 @@ public final class ExpressionCompiler {
     for (Scope.Variable variable : scope.variables()) {
       hash.putString(variable.name())
           .putString(variable.type().name())
-          .putBoolean(variable.isList());
+          .putBoolean(variable.isList())
+          .putInt(variable.failureIndex());
     }
     return ANALYSES.get(hash.get(), _ -> translateSql(sql, scope).analysis());
   }

@@ -132,8 +132,8 @@ final class ScalarFunctions {
   }
 
   private void defineStringFunctions() {
-    defineTyped("lower", STRING, "SqlStrings.convertCase($0, false)", STRING);
-    defineTyped("upper", STRING, "SqlStrings.convertCase($0, true)", STRING);
+    defineTyped("lower", STRING, "Utf8Strings.convertCase($0, false)", STRING);
+    defineTyped("upper", STRING, "Utf8Strings.convertCase($0, true)", STRING);
     defineTyped("length", LONG, "SqlStrings.countCodePoints($0)", STRING);
     defineTyped("starts_with", BOOLEAN, "SqlStrings.startsWith($0, $1)", STRING, STRING);
     defineTyped("ends_with", BOOLEAN, "SqlStrings.endsWith($0, $1)", STRING, STRING);
@@ -164,8 +164,8 @@ final class ScalarFunctions {
                   name,
                   STRING,
                   (arguments.size() == 1
-                          ? "SqlStrings.trimSpaces($0, "
-                          : "SqlStrings.trimCharacters($0, $1, ")
+                          ? "Utf8Strings.trimSpaces($0, "
+                          : "Utf8Strings.trimCharacters($0, $1, ")
                       + sides
                       + ")",
                   arguments,

@@ -23,8 +23,19 @@ public record Scope(
     this(variables, timeVariable, null);
   }
 
-  /** A named input. For a list, {@code type} is that of its elements. */
-  public record Variable(String name, FieldType type, boolean isList) {
+  /**
+   * A named input. For a list, {@code type} is that of its elements.
+   *
+   * @param failureIndex a boolean variable that makes a use of this one an evaluation error, or
+   *     {@link #NO_FAILURE_INDEX}
+   */
+  public record Variable(String name, FieldType type, boolean isList, int failureIndex) {
+    public static final int NO_FAILURE_INDEX = -1;
+
+    public Variable(String name, FieldType type, boolean isList) {
+      this(name, type, isList, NO_FAILURE_INDEX);
+    }
+
     public Variable(String name, FieldType type) {
       this(name, type, /* isList= */ false);
     }

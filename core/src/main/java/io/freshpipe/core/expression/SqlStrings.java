@@ -1,8 +1,8 @@
 package io.freshpipe.core.expression;
 
+import io.freshpipe.protocol.Utf8Strings;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
 
 /** The string operations that generated code calls. A string is UTF-8: array, start and length. */
 public final class SqlStrings {
@@ -103,7 +103,7 @@ public final class SqlStrings {
           continue;
         }
         if (symbol == '_') {
-          position = skipCodePoint(text, position, end);
+          position = Utf8Strings.skipCodePoint(text, position, end);
           continue;
         }
         if (symbol == escape && patternPosition == patternEnd) {
@@ -116,7 +116,7 @@ public final class SqlStrings {
       if (retryPatternPosition < 0) {
         return false;
       }
-      retryPosition = skipCodePoint(text, retryPosition, end);
+      retryPosition = Utf8Strings.skipCodePoint(text, retryPosition, end);
       position = retryPosition;
       patternPosition = retryPatternPosition;
     }
@@ -152,36 +152,22 @@ public final class SqlStrings {
   public static long countCodePoints(byte[] array, int start, int length) {
     int end = start + length;
     long count = 0;
-    for (int position = start; position < end; position = skipCodePoint(array, position, end)) {
+    for (int position = start;
+        position < end;
+        position = Utf8Strings.skipCodePoint(array, position, end)) {
       count++;
     }
     return count;
   }
 
-  /**
-   * Returns up to {@code count} code points.
-   *
-   * @param position counts from 1, or from the end if it is negative
-   * @param count selects the code points before {@code position} if it is negative
-   */
+  /** See {@link Utf8Strings#getSubstring}. */
   public static byte[] getSubstring(
       byte[] array, int start, int length, long position, long count) {
     if (Math.max(position, count) > MAX_POSITION || Math.min(position, count) < -MAX_POSITION) {
       throw new EvaluationException(
           "substring position " + position + " or length " + count + " is out of range");
     }
-    int end = start + length;
-    if (position < 0) {
-      return Arrays.copyOfRange(
-          array,
-          findCodePointFromEnd(array, start, end, -Math.min(position, position + count)),
-          findCodePointFromEnd(array, start, end, -Math.max(position, position + count)));
-    }
-    long index = position - 1;
-    return Arrays.copyOfRange(
-        array,
-        findCodePoint(array, start, end, Math.min(index, index + count)),
-        findCodePoint(array, start, end, Math.max(index, index + count)));
+    return Utf8Strings.getSubstring(array, start, length, position, count);
   }
 
   public static byte[] concatenate(
@@ -194,96 +180,5 @@ public final class SqlStrings {
     System.arraycopy(left, leftStart, result, 0, leftLength);
     System.arraycopy(right, rightStart, result, leftLength, rightLength);
     return result;
-  }
-
-  /** Maps each code point by itself, with no locale. */
-  public static byte[] convertCase(byte[] array, int start, int length, boolean toUpper) {
-    byte[] result = new byte[length];
-    for (int i = 0; i < length; i++) {
-      if (array[start + i] < 0) {
-        int[] codePoints =
-            decodeUtf8(array, start, length)
-                .codePoints()
-                .map(codePoint -> convertCodePoint(codePoint, toUpper))
-                .toArray();
-        return encodeUtf8(new String(codePoints, 0, codePoints.length));
-      }
-      result[i] = (byte) convertCodePoint(array[start + i], toUpper);
-    }
-    return result;
-  }
-
-  public static byte[] trimSpaces(
-      byte[] array, int start, int length, boolean leading, boolean trailing) {
-    return trimMatching(
-        decodeUtf8(array, start, length),
-        codePoint -> Character.getType(codePoint) == Character.SPACE_SEPARATOR,
-        leading,
-        trailing);
-  }
-
-  public static byte[] trimCharacters(
-      byte[] array,
-      int start,
-      int length,
-      byte[] set,
-      int setStart,
-      int setLength,
-      boolean leading,
-      boolean trailing) {
-    int[] characters = decodeUtf8(set, setStart, setLength).codePoints().sorted().toArray();
-    return trimMatching(
-        decodeUtf8(array, start, length),
-        codePoint -> Arrays.binarySearch(characters, codePoint) >= 0,
-        leading,
-        trailing);
-  }
-
-  private static byte[] trimMatching(
-      String text, IntPredicate isTrimmed, boolean leading, boolean trailing) {
-    int start = 0;
-    int end = text.length();
-    while (leading && start < end && isTrimmed.test(text.codePointAt(start))) {
-      start = text.offsetByCodePoints(start, 1);
-    }
-    while (trailing && start < end && isTrimmed.test(text.codePointBefore(end))) {
-      end = text.offsetByCodePoints(end, -1);
-    }
-    return encodeUtf8(text.substring(start, end));
-  }
-
-  private static int convertCodePoint(int codePoint, boolean toUpper) {
-    if (!toUpper) {
-      return Character.toLowerCase(codePoint);
-    }
-    return codePoint == 'ß' ? 'ẞ' : Character.toUpperCase(codePoint);
-  }
-
-  /** Returns the position of the code point at {@code index}, clamped to the string. */
-  private static int findCodePoint(byte[] array, int start, int end, long index) {
-    int position = start;
-    for (long i = 0; i < index && position < end; i++) {
-      position = skipCodePoint(array, position, end);
-    }
-    return position;
-  }
-
-  /** Returns the start of the last {@code count} code points. */
-  private static int findCodePointFromEnd(byte[] array, int start, int end, long count) {
-    int position = end;
-    for (long i = 0; i < count && position > start; i++) {
-      do {
-        position--;
-      } while (position > start && (array[position] & 0xC0) == 0x80);
-    }
-    return position;
-  }
-
-  private static int skipCodePoint(byte[] array, int position, int end) {
-    int next = position + 1;
-    while (next < end && (array[next] & 0xC0) == 0x80) {
-      next++;
-    }
-    return next;
   }
 }

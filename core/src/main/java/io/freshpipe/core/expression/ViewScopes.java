@@ -4,6 +4,7 @@ import io.freshpipe.core.expression.Scope.Variable;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.Lookup;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
@@ -36,9 +37,16 @@ public final class ViewScopes {
 
   /** Returns the scope of {@code value} and {@code where}. Indexes are field indexes. */
   public static Scope createStreamScope(StreamSchema stream) {
-    return new Scope(
-        stream.fields().stream().map(field -> new Variable(field.name(), field.type())).toList(),
-        EVENT_TIME);
+    List<Variable> variables = new ArrayList<>();
+    stream.fields().forEach(field -> variables.add(new Variable(field.name(), field.type())));
+    for (Lookup lookup : stream.getLookups()) {
+      Variable field = variables.get(lookup.fieldIndex());
+      variables.set(
+          lookup.fieldIndex(),
+          new Variable(
+              field.name(), field.type(), /* isList= */ false, lookup.failureFieldIndex()));
+    }
+    return new Scope(variables, EVENT_TIME);
   }
 
   /**

@@ -25,6 +25,7 @@ final class EventProbe {
   private final long idHash;
   private final long exactTimeHash;
   private final long secondHash;
+  private final @Nullable StreamSchema stream;
   private final int fieldsHash;
   private final List<Integer> formerHashes;
   private @Nullable StoredCopy copy;
@@ -32,7 +33,7 @@ final class EventProbe {
   EventProbe(RecordCursor record, int recordIndex, DuplicateQuery query) {
     sendTime = query.sendTimes().applyAsLong(recordIndex);
     evictedEndTime = query.evictedEndTime();
-    StreamSchema stream = query.catalog().findStream(record.getStreamId());
+    stream = query.catalog().findStream(record.getStreamId());
     expiredRecords = stream == null ? ExpiredRecords.NONE : stream.getExpiredRecords();
     this.recordIndex = recordIndex;
     eventTime = record.getTimeMillis();
@@ -47,7 +48,7 @@ final class EventProbe {
     exactTimeHash = EventFilter.hashEvent(keyHash, idHash, eventTime);
     secondHash = EventFilter.hashEvent(keyHash, idHash, EventFilter.truncateToSecond(eventTime));
     identityHash = sendTime == 0 ? 0 : IdentityFilter.hashIdentity(keyHash, idHash);
-    fieldsHash = FieldHasher.hashFields(record);
+    fieldsHash = FieldHasher.hashFields(record, stream);
     formerHashes = stream == null ? List.of() : FieldHasher.hashFormerEncodings(record, stream);
   }
 
@@ -182,7 +183,8 @@ final class EventProbe {
         && record.hasKey(key, 0, key.length)) {
       // Retention has removed fields from a purged record, so they cannot be compared.
       boolean isConflict =
-          time >= section.purgedBeforeTime() && !matchesFieldsHash(hasher.hashStoredFields(record));
+          time >= section.purgedBeforeTime()
+              && !matchesFieldsHash(hasher.hashStoredFields(record, stream));
       copy =
           StoredCopy.selectClosest(
               copy,

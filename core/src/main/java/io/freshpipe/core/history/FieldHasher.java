@@ -5,17 +5,25 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordKind;
+import io.freshpipe.protocol.record.StoredFields;
 import io.freshpipe.protocol.record.ValueTag;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Hashes a record's fields, with the same result for its encodings in the log and in history. */
 public final class FieldHasher {
   private final ByteWriter fields = new ByteWriter();
 
-  public static int hashFields(RecordCursor record) {
+  /**
+   * Omits the looked-up fields of {@code stream}, in which a retry may differ without a conflict.
+   */
+  public static int hashFields(RecordCursor record, @Nullable StreamSchema stream) {
+    if (stream != null && !stream.getLookups().isEmpty()) {
+      return new FieldHasher().hashStoredFields(record, stream);
+    }
     int start = record.getEventIdStart() + record.getEventIdLength() + Long.BYTES;
     int end = record.getRecordStart() + record.getRecordLength();
     return applyKind(hashEncodedFields(record.getArray(), start, end), record.getKind());
@@ -39,7 +47,10 @@ public final class FieldHasher {
                 .hashValues(
                     record,
                     record.getFieldCount(),
-                    field -> clearedFields.get(field) ? ValueTag.NULL : record.getTag(field)));
+                    field ->
+                        clearedFields.get(field) || stream.isLookedUp(field)
+                            ? ValueTag.NULL
+                            : record.getTag(field)));
       }
     }
     return hashes;
@@ -50,8 +61,11 @@ public final class FieldHasher {
     return kind.isConflict() ? ~fieldsHash : fieldsHash;
   }
 
-  int hashStoredFields(SortedRecords record) {
-    return hashValues(record, record.getFieldCount(), record::getTag);
+  int hashStoredFields(StoredFields record, @Nullable StreamSchema stream) {
+    return hashValues(
+        record,
+        record.getFieldCount(),
+        field -> stream != null && stream.isLookedUp(field) ? ValueTag.NULL : record.getTag(field));
   }
 
   private int hashValues(FieldValues record, int fieldCount, IntUnaryOperator getTag) {

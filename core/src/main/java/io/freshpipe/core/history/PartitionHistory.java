@@ -342,6 +342,7 @@ public final class PartitionHistory {
       int jobId,
       long throughOffset,
       long minTimeMillis,
+      Catalog catalog,
       RecentRecordConsumer consumer,
       LongConsumer onDone,
       Consumer<Exception> onFailure) {
@@ -354,7 +355,12 @@ public final class PartitionHistory {
                     throw new IOException("history lacks records since " + minTimeMillis);
                   }
                   : new RecentScanTask(
-                      pinSnapshot(), throughOffset, minTimeMillis, maxMissingTime, consumer);
+                      pinSnapshot(),
+                      throughOffset,
+                      minTimeMillis,
+                      maxMissingTime,
+                      catalog,
+                      consumer);
           tasks.submitTask(
               resources.getExecutor(), WorkClass.RECOVERY, jobId, task, onDone::accept, onFailure);
         });

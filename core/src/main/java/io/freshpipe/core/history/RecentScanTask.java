@@ -1,6 +1,7 @@
 package io.freshpipe.core.history;
 
 import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.record.RecordTimes;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -19,6 +20,7 @@ final class RecentScanTask implements SlicedTask<Long> {
   private final long throughOffset;
   private final long minTimeMillis;
   private final RecentRecordConsumer consumer;
+  private final Catalog catalog;
 
   private final Deque<SectionScan> scans = new ArrayDeque<>();
   private final FieldHasher hasher = new FieldHasher();
@@ -35,7 +37,9 @@ final class RecentScanTask implements SlicedTask<Long> {
       long throughOffset,
       long minTimeMillis,
       long maxMissingEventTime,
+      Catalog catalog,
       RecentRecordConsumer consumer) {
+    this.catalog = catalog;
     this.snapshot = snapshot;
     this.throughOffset = throughOffset;
     this.minTimeMillis = minTimeMillis;
@@ -129,7 +133,8 @@ final class RecentScanTask implements SlicedTask<Long> {
         record.getEventIdArray(),
         record.getEventIdStart(),
         record.getEventIdLength(),
-        hasher.hashStoredFields(record),
+        hasher.hashStoredFields(
+            record, catalog.findStream(SegmentFormat.getStreamId(scan.sectionId()))),
         eventTime,
         logAppendTime,
         record.getOffset(),

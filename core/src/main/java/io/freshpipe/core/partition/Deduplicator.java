@@ -86,7 +86,7 @@ final class Deduplicator {
 
   /** Makes the id that is added next that of {@code stored}, as in a follower's table. */
   void selectStoredForm(RecordCursor stored) {
-    ids.selectIdentity(stored);
+    ids.selectIdentity(stored, catalog);
   }
 
   /** Must follow the write's last record. */
@@ -133,7 +133,7 @@ final class Deduplicator {
     unmaskedMatch =
         write.duplicates.selectCopy(recordIndex, ids.findCopy(eventTime, isLive, logAppendTime));
     isInUnmaskedWindow = ids.isInResendWindow(logAppendTime);
-    ids.selectIdentity(masked);
+    ids.selectIdentity(masked, catalog);
     StoredCopy maskedMatch =
         StoredCopy.selectClosest(
             write.duplicates.findMaskedHistoryCopy(recordIndex),

@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.history.FieldHasher;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MaskedKeys;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.record.RecordCursor;
 
 /**
@@ -25,7 +26,7 @@ final class HashedIds {
   }
 
   /** Hashes {@code record}, and overwrites {@code buffer}. */
-  void setRecord(int index, RecordCursor record, ByteWriter buffer) {
+  void setRecord(int index, RecordCursor record, Catalog catalog, ByteWriter buffer) {
     setIdentity(
         index,
         record.getStreamId(),
@@ -36,7 +37,7 @@ final class HashedIds {
         record.getArray(),
         record.getEventIdStart(),
         record.getEventIdLength(),
-        FieldHasher.hashFields(record),
+        FieldHasher.hashFields(record, catalog.findStream(record.getStreamId())),
         buffer);
     values[RECORD_LONGS * index + 2] = record.getTimeMillis();
   }

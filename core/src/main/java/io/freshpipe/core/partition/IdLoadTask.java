@@ -2,6 +2,7 @@ package io.freshpipe.core.partition;
 
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.PartitionKeys;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.Iterator;
@@ -20,10 +21,17 @@ final class IdLoadTask implements SlicedTask<RecentIds> {
   private final Iterator<RecordBatch> batches;
   private final RecentIds ids;
   private final PartitionKeys keys;
+  private final Catalog catalog;
   private final boolean buildsIndex;
   private boolean isFinished;
 
-  IdLoadTask(List<RecordBatch> batches, RecentIds ids, PartitionKeys keys, boolean buildsIndex) {
+  IdLoadTask(
+      List<RecordBatch> batches,
+      RecentIds ids,
+      PartitionKeys keys,
+      Catalog catalog,
+      boolean buildsIndex) {
+    this.catalog = catalog;
     this.keys = keys;
     this.batches = batches.iterator();
     this.ids = ids;
@@ -63,7 +71,7 @@ final class IdLoadTask implements SlicedTask<RecentIds> {
         if (!keys.containsKeyOf(cursor)) {
           continue;
         }
-        ids.selectIdentity(cursor);
+        ids.selectIdentity(cursor, catalog);
         if (batch.hasLag() && !batch.backfill()) {
           ids.selectOffset(batch.firstOffset() + i, /* hasExactTime= */ false);
           ids.addLaggedRecord(

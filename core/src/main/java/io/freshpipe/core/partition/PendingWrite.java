@@ -2,6 +2,7 @@ package io.freshpipe.core.partition;
 
 import io.freshpipe.core.feature.RecordCostMeter;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.Request.Write;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.record.RecordCursor;
@@ -63,11 +64,11 @@ final class PendingWrite {
   }
 
   /** Hashes the valid records, and overwrites {@code cursor} and {@code buffer}. */
-  void hashIds(RecordCursor cursor, ByteWriter buffer) {
+  void hashIds(RecordCursor cursor, Catalog catalog, ByteWriter buffer) {
     ids = new HashedIds(recordCount);
     resetCursor(cursor);
     for (int i = 0; cursor.next(); i++) {
-      ids.setRecord(i, cursor, buffer);
+      ids.setRecord(i, cursor, catalog, buffer);
     }
   }
 

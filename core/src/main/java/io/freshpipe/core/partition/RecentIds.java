@@ -144,8 +144,8 @@ final class RecentIds {
     mayHaveMaskedAliases |= ids.hasMaskedKey();
   }
 
-  void selectIdentity(RecordCursor record) {
-    hashedRecord.setRecord(0, record, hashBuffer);
+  void selectIdentity(RecordCursor record, Catalog catalog) {
+    hashedRecord.setRecord(0, record, catalog, hashBuffer);
     selectIdentity(hashedRecord, 0);
   }
 

@@ -200,7 +200,7 @@ final class RecentIdsMaintainer {
     batch.resetCursor(cursor);
     RecentIds ids = getTable();
     while (ids != null && cursor.next()) {
-      ids.selectIdentity(cursor);
+      ids.selectIdentity(cursor, host.getCatalog());
       ids.discardRecord(cursor.getTimeMillis(), cursor.isAlias());
       if (!batch.backfill()
           && RecentIds.hasTwoSlots(
@@ -258,6 +258,7 @@ final class RecentIdsMaintainer {
         selectJobId(),
         sealedOffset,
         minLogAppendTime,
+        host.getCatalog(),
         (streamId,
             entityId,
             keyArray,
@@ -371,6 +372,7 @@ final class RecentIdsMaintainer {
         log.getSplitChild().isCopying()
             ? host.getSplit().getStoredKeys(log.getGroup().getGroupId())
             : PartitionKeys.ALL,
+        host.getCatalog(),
         buildsIndex);
   }
 }

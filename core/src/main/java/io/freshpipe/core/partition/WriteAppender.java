@@ -98,7 +98,7 @@ final class WriteAppender {
    * filter, and only a record that was appended since then can make one a duplicate.
    */
   private void appendReleasedRecords(PendingWrite write) {
-    write.hashIds(cursor, new ByteWriter());
+    write.hashIds(cursor, host.getCatalog(), new ByteWriter());
     OpenEntry entry = new OpenEntry(log, host, orderCaps, false, write.getByteCount(), List.of());
     Deduplicator deduplicator =
         new Deduplicator(

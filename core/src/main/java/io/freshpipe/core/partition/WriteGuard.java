@@ -1,7 +1,11 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.protocol.catalog.Lookup;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.StreamFingerprint;
+import io.freshpipe.protocol.record.RecordCursor;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a replica can take a write at all, and sends the failures of every stage. */
@@ -72,6 +76,9 @@ final class WriteGuard {
           "a view may have been removed since metadata version " + write.request.metadataVersion());
       return false;
     }
+    if (!checkLookups(write)) {
+      return false;
+    }
     if (write.request.hasCopies() || !CatalogCheck.hasOutdatedEncoding(host, write.request)) {
       return true;
     }
@@ -114,5 +121,47 @@ final class WriteGuard {
     return exceededLimit == null && log.getGroup().isQuorumUnderMemoryPressure()
         ? "the followers have reached a memory or disk limit"
         : exceededLimit;
+  }
+
+  /** Fails a live write that has skipped a lookup. Only a client of 0.4.0 does so knowingly. */
+  private boolean checkLookups(PendingWrite write) {
+    String skippedField = write.request.backfill() ? null : findSkippedLookup(write);
+    if (skippedField == null) {
+      return true;
+    }
+    long versionLead = write.request.metadataVersion() - host.getMetadataVersion();
+    failWrite(
+        write,
+        versionLead == 0
+            ? ErrorCode.INVALID_REQUEST
+            : versionLead < 0 ? ErrorCode.STALE_CATALOG : ErrorCode.UNAVAILABLE,
+        "the client did not look up "
+            + skippedField
+            + "; a stream with lookups needs a Java client of 0.5.0 or later");
+    return false;
+  }
+
+  private @Nullable String findSkippedLookup(PendingWrite write) {
+    // A client of an early release names no streams.
+    boolean hasLookups = write.request.streams().isEmpty();
+    for (StreamFingerprint fingerprint : write.request.streams()) {
+      StreamSchema stream = host.getCatalog().findStream(fingerprint.streamId());
+      hasLookups |= stream != null && stream.hasActiveLookups();
+    }
+    if (!hasLookups) {
+      return null;
+    }
+    RecordCursor record = new RecordCursor();
+    for (write.resetCursor(record); record.next(); ) {
+      StreamSchema stream = host.getCatalog().findStream(record.getStreamId());
+      Lookup lookup = stream == null ? null : stream.findMissingLookup(record);
+      if (stream != null && lookup != null) {
+        return "field "
+            + stream.fields().get(lookup.fieldIndex()).name()
+            + " of stream "
+            + stream.name();
+      }
+    }
+    return null;
   }
 }

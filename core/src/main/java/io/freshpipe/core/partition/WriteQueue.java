@@ -156,7 +156,7 @@ final class WriteQueue {
 
   private void enqueueWrite(PendingWrite write) {
     // The validation has just loaded the records into the CPU's cache.
-    write.hashIds(cursor, hashBuffer);
+    write.hashIds(cursor, host.getCatalog(), hashBuffer);
     if (write.request.backfill()) {
       backfill.getWaitingWrites().addLast(write);
     } else {

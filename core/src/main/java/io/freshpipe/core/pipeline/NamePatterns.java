@@ -1,6 +1,7 @@
 package io.freshpipe.core.pipeline;
 
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.Lookup;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import java.util.Arrays;
@@ -66,7 +67,7 @@ public final class NamePatterns {
         Stream.concat(
             catalog.streams().stream()
                 .filter(stream -> !stream.equals(previous.findStream(stream.id())))
-                .map(StreamSchema::name),
+                .flatMap(NamePatterns::listNames),
             applied.viewIds().stream()
                 .map(id -> Objects.requireNonNull(catalog.findView(id)).definition())
                 .flatMap(view -> listNames(view, catalog))));
@@ -74,6 +75,14 @@ public final class NamePatterns {
 
   private @Nullable String findExcludedName(Stream<String> names) {
     return names.filter(name -> !containsName(name)).findFirst().orElse(null);
+  }
+
+  private static Stream<String> listNames(StreamSchema stream) {
+    return Stream.concat(
+        Stream.of(stream.name()),
+        stream.listActiveLookups().stream()
+            .flatMap(lookup -> lookup.listSources().stream())
+            .map(Lookup.Source::name));
   }
 
   private static Stream<String> listNames(ViewDefinition view, Catalog catalog) {

@@ -6,6 +6,7 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Catalog.DroppedVersion;
 import io.freshpipe.protocol.catalog.CatalogCodec;
 import io.freshpipe.protocol.catalog.FeatureGroup;
+import io.freshpipe.protocol.catalog.Lookup;
 import io.freshpipe.protocol.catalog.StreamExtensions;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
@@ -84,6 +85,10 @@ public final class PipelineCompiler {
                 .forEach(view -> diagnostics.runStep(() -> applyView(view))));
     diagnostics.throwIfFailed();
     Catalog catalog = buildCatalog();
+    LookupCheck.checkLookups(catalog);
+    if (!options.force()) {
+      LookupCheck.requireReadySources(original, catalog);
+    }
     ByteWriter encoded = new ByteWriter();
     CatalogCodec.write(catalog, encoded);
     StreamExtensions.writeExtensions(catalog.streams(), encoded);
@@ -184,6 +189,19 @@ public final class PipelineCompiler {
         .skip(previous.fields().size())
         .forEach(
             field -> changes.add("added field " + field.name() + " to stream " + stream.name()));
+    for (Lookup lookup : stream.getLookups()) {
+      if (!previous.getLookups().contains(lookup)) {
+        changes.add(
+            "%s the lookup of field %s of stream %s"
+                    .formatted(
+                        lookup.isRemoved() ? "removed" : "added",
+                        stream.fields().get(lookup.fieldIndex()).name(),
+                        stream.name())
+                + (previous.hasActiveLookups()
+                    ? ""
+                    : "; its writers now need the read role, and a Java client of 0.5.0 or later"));
+      }
+    }
     stream.keys().stream()
         .skip(previous.keys().size())
         .forEach(

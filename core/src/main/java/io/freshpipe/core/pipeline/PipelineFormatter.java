@@ -3,6 +3,7 @@ package io.freshpipe.core.pipeline;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.LaterChanges;
+import io.freshpipe.protocol.catalog.Lookup;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamTopic;
 import io.freshpipe.protocol.catalog.TableSchema;
@@ -93,12 +94,40 @@ public final class PipelineFormatter {
             stream.keys(),
             StreamSchema.KeyBinding::entity,
             key -> stream.fields().get(key.fieldIndex()).name()));
+    putUnless(
+        keys,
+        "lookups",
+        mapByName(
+            stream.listActiveLookups(),
+            lookup -> stream.fields().get(lookup.fieldIndex()).name(),
+            PipelineFormatter::describeLookup),
+        Map.of());
     putUnless(keys, "event_id_field", stream.eventIdField(), "event_id");
     putUnless(keys, "event_time_field", stream.eventTimeField(), "event_time");
     putUnless(keys, "sources", sources, List.of());
     putUnless(keys, "on_invalid", stream.rejectsInvalidBatch() ? "reject_batch" : "", "");
     putUnless(keys, "on_unknown_field", stream.rejectsUnknownFields() ? "reject" : "", "");
     putUnless(keys, "topic", describeTopic(topic), Map.of());
+    return keys;
+  }
+
+  private static Object describeLookup(Lookup lookup) {
+    Lookup.Source hop = lookup.firstHop();
+    String sql = lookup.key().sql();
+    Map<String, Object> keys =
+        describeSource(lookup.source(), hop == null ? sql : describeSource(hop, sql));
+    FeatureFunction function = lookup.function();
+    if (function != null) {
+      keys.put("function", formatConstant(function));
+    }
+    return keys;
+  }
+
+  private static Map<String, Object> describeSource(Lookup.Source source, Object key) {
+    Map<String, Object> keys = new LinkedHashMap<>();
+    keys.put(source.isTable() ? "table" : "view", source.name());
+    keys.put("key", key);
+    keys.put(source.isTable() ? "field" : "feature", source.feature());
     return keys;
   }
 

@@ -58,6 +58,7 @@ final class StreamCompiler {
             "retention",
             "fields",
             "keys",
+            "lookups",
             "event_id_field",
             "event_time_field",
             "sources",
@@ -123,7 +124,13 @@ final class StreamCompiler {
             existing == null ? 0 : existing.minAcceptedTime(),
             existing == null ? null : existing.retentionSuspension(),
             existing != null && existing.hasLoweredHorizon(),
-            null);
+            null,
+            existing == null ? null : existing.lookups());
+    if (hasValidFields) {
+      stream =
+          new LookupCompiler(stream, existing == null ? 0 : existing.fields().size())
+              .compile(section);
+    }
     YamlValue retention = section.findValue("retention");
     return retention == null
         ? stream

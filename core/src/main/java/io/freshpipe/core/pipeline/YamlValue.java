@@ -249,7 +249,7 @@ final class YamlValue {
     return name;
   }
 
-  private String requireFieldName(String name) {
+  String requireFieldName(String name) {
     if (!FIELD_NAME.matcher(name).matches()) {
       throw createError(
           "invalid field name "

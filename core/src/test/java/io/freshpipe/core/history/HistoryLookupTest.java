@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.catalog.Catalog;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -153,6 +154,7 @@ class HistoryLookupTest {
         /* jobId= */ 0,
         Long.MAX_VALUE,
         minTime,
+        Catalog.EMPTY,
         (_, _, key, keyStart, keyLength, id, idStart, idLength, _, _, logAppendTime, _, _) ->
             yielded.add(
                 String.join(

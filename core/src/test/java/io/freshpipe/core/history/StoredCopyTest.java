@@ -3,6 +3,7 @@ package io.freshpipe.core.history;
 import static io.freshpipe.core.history.TestLog.START_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -66,6 +67,7 @@ class StoredCopyTest {
         0,
         /* throughOffset= */ 1,
         START_MILLIS,
+        Catalog.EMPTY,
         (_, _, _, _, _, _, _, _, _, eventTime, _, _, _) -> eventTimes.add(eventTime),
         result::complete,
         result::completeExceptionally);
@@ -125,7 +127,7 @@ class StoredCopyTest {
     RecordCursor cursor = new RecordCursor();
     log.batches.getFirst().resetCursor(cursor);
     while (cursor.next()) {
-      expected.add(FieldHasher.hashFields(cursor));
+      expected.add(FieldHasher.hashFields(cursor, null));
     }
 
     List<Integer> hashes = new ArrayList<>();
@@ -134,6 +136,7 @@ class StoredCopyTest {
         /* jobId= */ 0,
         Long.MAX_VALUE,
         0,
+        Catalog.EMPTY,
         (_, _, _, _, _, _, _, _, hash, _, _, _, _) -> hashes.add(hash),
         result::complete,
         result::completeExceptionally);

@@ -13,11 +13,12 @@ import java.util.Map;
  */
 public final class StreamExtensions {
   private static final int TABLE_TAG = 1;
+  private static final int LOOKUPS_TAG = 2;
 
   private StreamExtensions() {}
 
   public static boolean hasExtension(StreamSchema stream) {
-    return stream.isTable();
+    return stream.isTable() || !stream.getLookups().isEmpty();
   }
 
   public static void writeExtensions(List<StreamSchema> streams, ByteWriter output) {
@@ -53,11 +54,18 @@ public final class StreamExtensions {
     if (table != null) {
       output.writeField(TABLE_TAG, () -> output.writeVarLong(table.versionFieldIndex()));
     }
+    if (!stream.getLookups().isEmpty()) {
+      output.writeField(
+          LOOKUPS_TAG,
+          () -> output.writeList(stream.getLookups(), lookup -> lookup.writeTo(output)));
+    }
   }
 
   private static StreamSchema readFields(StreamSchema stream, ByteReader input) {
-    return input.seekField(TABLE_TAG)
-        ? stream.withTable(new TableSchema(input.readVarInt()))
-        : stream;
+    StreamSchema extended =
+        input.seekField(TABLE_TAG) ? stream.withTable(new TableSchema(input.readVarInt())) : stream;
+    return input.seekField(LOOKUPS_TAG)
+        ? extended.withLookups(input.readList(() -> Lookup.readFrom(input)))
+        : extended;
   }
 }

@@ -1,5 +1,6 @@
 package io.freshpipe.protocol.catalog;
 
+import io.freshpipe.protocol.record.RecordCursor;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasLoweredHorizon whether wrong clocks have set a horizon, so that {@code firstHorizon}
  *     does not show the stream's age
  * @param table null unless the stream is a table's, which needs feature level 5
+ * @param lookups null if there is none. They need feature level 5
  */
 public record StreamSchema(
     int id,
@@ -45,7 +47,12 @@ public record StreamSchema(
     long minAcceptedTime,
     @Nullable RetentionSuspension retentionSuspension,
     boolean hasLoweredHorizon,
-    @Nullable TableSchema table) {
+    @Nullable TableSchema table,
+    @Nullable List<Lookup> lookups) {
+  public StreamSchema {
+    lookups = lookups == null || lookups.isEmpty() ? null : List.copyOf(lookups);
+  }
+
   /** Creates a stream with the default options. */
   public StreamSchema(
       int id,
@@ -75,6 +82,7 @@ public record StreamSchema(
         0,
         null,
         false,
+        null,
         null);
   }
 
@@ -196,6 +204,50 @@ public record StreamSchema(
     Copy copy = new Copy(this);
     copy.table = newTable;
     return copy.toSchema();
+  }
+
+  public StreamSchema withLookups(List<Lookup> newLookups) {
+    Copy copy = new Copy(this);
+    copy.lookups = newLookups;
+    return copy.toSchema();
+  }
+
+  /** Returns the lookups, with the removed ones. */
+  public List<Lookup> getLookups() {
+    return Objects.requireNonNullElse(lookups, List.of());
+  }
+
+  public List<Lookup> listActiveLookups() {
+    return getLookups().stream().filter(lookup -> !lookup.isRemoved()).toList();
+  }
+
+  public boolean hasActiveLookups() {
+    return lookups != null && lookups.stream().anyMatch(lookup -> !lookup.isRemoved());
+  }
+
+  /** Returns the lookup that has its value or its failure in the field, or null. */
+  public @Nullable Lookup findLookup(int fieldIndex) {
+    for (Lookup lookup : getLookups()) {
+      if (lookup.fieldIndex() == fieldIndex || lookup.failureFieldIndex() == fieldIndex) {
+        return lookup;
+      }
+    }
+    return null;
+  }
+
+  public boolean isLookedUp(int fieldIndex) {
+    return findLookup(fieldIndex) != null;
+  }
+
+  /** Returns a lookup that a live {@code record} has skipped, or null. */
+  public @Nullable Lookup findMissingLookup(RecordCursor record) {
+    for (Lookup lookup : getLookups()) {
+      // The record of an invalid event has no entity and no fields.
+      if (record.getEntityId() != 0 && lookup.isMissingFrom(record)) {
+        return lookup;
+      }
+    }
+    return null;
   }
 
   public boolean isTable() {
@@ -432,6 +484,7 @@ public record StreamSchema(
     @Nullable RetentionSuspension retentionSuspension;
     boolean hasLoweredHorizon;
     @Nullable TableSchema table;
+    @Nullable List<Lookup> lookups;
 
     Copy(StreamSchema original) {
       this.original = original;
@@ -449,6 +502,7 @@ public record StreamSchema(
       retentionSuspension = original.retentionSuspension;
       hasLoweredHorizon = original.hasLoweredHorizon;
       table = original.table;
+      lookups = original.lookups;
     }
 
     StreamSchema toSchema() {
@@ -471,7 +525,8 @@ public record StreamSchema(
           minAcceptedTime,
           retentionSuspension,
           hasLoweredHorizon,
-          table);
+          table,
+          lookups);
     }
   }
 }

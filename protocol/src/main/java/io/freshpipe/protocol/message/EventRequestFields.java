@@ -1,6 +1,7 @@
 package io.freshpipe.protocol.message;
 
 import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.Lookup;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.message.ReadArguments.InvalidValue;
@@ -109,6 +110,10 @@ public final class EventRequestFields {
     if (source == AMBIGUOUS) {
       return createInvalidValue(
           field, "matches several fields of stream " + stream.name() + "; use an exact name");
+    }
+    Lookup lookup = stream.findLookup(source);
+    if (lookup != null && source == lookup.fieldIndex() && lookup.hasFailedIn(event)) {
+      return createInvalidValue(field, "is taken from the event, whose lookup of it failed");
     }
     Object value = readValue(source, field.type(), event);
     try {

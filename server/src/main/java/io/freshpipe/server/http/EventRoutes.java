@@ -2,6 +2,7 @@ package io.freshpipe.server.http;
 
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.client.LookupResult;
 import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
@@ -9,10 +10,12 @@ import io.freshpipe.client.WriteStatus;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.PartitionedWatermark;
+import io.freshpipe.server.security.Role;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -89,6 +92,7 @@ final class EventRoutes {
     Session session = ContextRoutes.openSession(request.findString("session_token"));
     FreshpipeClient client = clients.selectClient();
     return ClusterRouting.getStream(node, client, request.getString("stream"), source)
+        .thenApply(schema -> checkLookupRole(schema, request))
         .thenCompose(
             schema ->
                 findWatermark(schema, source)
@@ -123,6 +127,13 @@ final class EventRoutes {
               }
               return response;
             });
+  }
+
+  private static StreamSchema checkLookupRole(StreamSchema schema, ApiRequest request) {
+    if (schema.hasActiveLookups()) {
+      request.caller().requireRole(Role.READ);
+    }
+    return schema;
   }
 
   private CompletableFuture<Optional<PartitionedWatermark<Long>>> findWatermark(
@@ -320,6 +331,7 @@ final class EventRoutes {
       if (result.late()) {
         json.writeBooleanProperty("late", true);
       }
+      writeLookups(json, result.lookups());
     } else {
       json.writeStringProperty("error", result.error());
       if (hold != null) {
@@ -330,6 +342,26 @@ final class EventRoutes {
         json.writeNumberProperty("key_count", hold.keyCount());
       }
     }
+    json.writeEndObject();
+  }
+
+  private static void writeLookups(JsonGenerator json, Map<String, LookupResult> lookups) {
+    if (lookups.isEmpty()) {
+      return;
+    }
+    json.writeObjectPropertyStart("lookups");
+    lookups.forEach(
+        (field, lookup) -> {
+          json.writeObjectPropertyStart(field);
+          json.writeStringProperty("status", lookup.status().name());
+          lookup
+              .stalenessBoundMillis()
+              .ifPresent(bound -> json.writeNumberProperty("staleness_bound_ms", bound));
+          if (lookup.error() != null) {
+            json.writeStringProperty("error", lookup.error());
+          }
+          json.writeEndObject();
+        });
     json.writeEndObject();
   }
 }

@@ -852,6 +852,16 @@ components:
         pending_partitions: {type: array, items: {type: integer}, description: The partitions that have not acknowledged a declared source's UNKNOWN event.}
         partition_count: {type: integer, description: The count under which pending_partitions are numbered.}
         key_count: {type: integer, description: How many of the stream's keys pending_partitions cover.}
+        lookups:
+          type: object
+          description: By field, how this write filled it. A DUPLICATE keeps the stored values.
+          additionalProperties:
+            type: object
+            required: [status]
+            properties:
+              status: {type: string, enum: [FRESH, SKIPPED, REFUSED]}
+              staleness_bound_ms: {type: integer, format: int64}
+              error: {type: string}
         late: {type: boolean, description: True if the event is at or below its source's watermark; otherwise absent.}
         error: {type: string}
 

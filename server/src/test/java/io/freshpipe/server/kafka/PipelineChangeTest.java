@@ -177,6 +177,7 @@ class PipelineChangeTest {
             0,
             null,
             false,
+            null,
             null);
     return new Catalog(List.of(stream), List.of(), 1);
   }

@@ -1,0 +1,159 @@
+package io.freshpipe.client.routing;
+
+import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
+
+import io.freshpipe.client.Consistency;
+import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.Limits;
+import io.freshpipe.client.OnStale;
+import io.freshpipe.client.ReadCause;
+import io.freshpipe.client.ReadOptions;
+import io.freshpipe.client.ReadResult;
+import io.freshpipe.client.Session;
+import io.freshpipe.protocol.catalog.Lookup.Source;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Reads the rows of lookups, and repeats a read until it is fresh. Reads are {@code latest}, so a
+ * lookup follows every write that was acknowledged before its event was submitted.
+ */
+final class LookupReads {
+  private static final long ATTEMPT_NANOS = 250 * MILLISECOND;
+  private static final long RETRY_DELAY_NANOS = 10 * MILLISECOND;
+  private static final int MAX_BATCH_KEYS = 256;
+
+  /** For each view or table. A large write must not fill the nodes' queues of reads. */
+  private static final int MAX_BATCHES_IN_FLIGHT = 8;
+
+  private final Scheduler scheduler;
+  private final Reader reader;
+  private final Map<String, SourceQueue> queuesByName = new HashMap<>();
+
+  /** See {@link RoutingCore#read}. */
+  interface Reader {
+    void read(List<KeyRead> reads, ReadOptions options, Consumer<DecisionContext> callback);
+  }
+
+  /** Waits for one key. */
+  interface Waiter {
+    boolean isAbandoned();
+
+    /** {@code result} is fresh, or refused for a reason that no repetition changes. */
+    void onResult(ReadResult result);
+
+    void onFailedAttempt(String error);
+  }
+
+  /** The unsent reads of one view or table. Equal ones are sent once. */
+  private final class SourceQueue {
+    private final Map<KeyRead, List<Waiter>> waitersByRead = new LinkedHashMap<>();
+    private final Scheduler.Timer sendTimer = scheduler.createTimer(this::sendBatches);
+    private int sentBatchCount;
+
+    void addWaiters(KeyRead read, List<Waiter> waiters) {
+      waitersByRead.computeIfAbsent(read, key -> new ArrayList<>(1)).addAll(waiters);
+      sendTimer.scheduleNoLaterThan(Scheduler.DISTANT_PAST);
+    }
+
+    private void sendBatches() {
+      while (sentBatchCount < MAX_BATCHES_IN_FLIGHT && !waitersByRead.isEmpty()) {
+        List<KeyRead> reads = new ArrayList<>();
+        List<List<Waiter>> waiters = new ArrayList<>();
+        Iterator<Map.Entry<KeyRead, List<Waiter>>> entries = waitersByRead.entrySet().iterator();
+        while (reads.size() < MAX_BATCH_KEYS && entries.hasNext()) {
+          Map.Entry<KeyRead, List<Waiter>> entry = entries.next();
+          entry.getValue().removeIf(Waiter::isAbandoned);
+          if (!entry.getValue().isEmpty()) {
+            reads.add(entry.getKey());
+            waiters.add(entry.getValue());
+          }
+          entries.remove();
+        }
+        if (!reads.isEmpty()) {
+          sentBatchCount++;
+          sendReads(reads, ATTEMPT_NANOS, results -> finishBatch(reads, waiters, results));
+        }
+      }
+    }
+
+    private void finishBatch(
+        List<KeyRead> reads, List<List<Waiter>> waiters, List<ReadResult> results) {
+      sentBatchCount--;
+      if (!waitersByRead.isEmpty()) {
+        sendTimer.scheduleNoLaterThan(Scheduler.DISTANT_PAST);
+      }
+      for (int i = 0; i < reads.size(); i++) {
+        KeyRead read = reads.get(i);
+        List<Waiter> readWaiters = waiters.get(i);
+        deliverResult(results.get(i), readWaiters, () -> addWaiters(read, readWaiters));
+      }
+    }
+  }
+
+  LookupReads(Scheduler scheduler, Reader reader) {
+    this.scheduler = scheduler;
+    this.reader = reader;
+  }
+
+  /** Reads a key together with those of the other writes of this poll. */
+  void readShared(Source source, String key, Waiter waiter) {
+    queuesByName
+        .computeIfAbsent(source.name(), name -> new SourceQueue())
+        .addWaiters(createRead(source, key), List.of(waiter));
+  }
+
+  /** Reads a key by itself, so that no other key's stalled partition delays a decision. */
+  void readAlone(Source source, String key, long deadline, Waiter waiter) {
+    long remainingNanos = deadline - scheduler.getNow();
+    if (remainingNanos > 0 && !waiter.isAbandoned()) {
+      sendReads(
+          List.of(createRead(source, key)),
+          remainingNanos,
+          results ->
+              deliverResult(
+                  results.get(0), List.of(waiter), () -> readAlone(source, key, deadline, waiter)));
+    }
+  }
+
+  /** The lookups of several fields of one row share its read. */
+  private static KeyRead createRead(Source source, String key) {
+    KeyRead read = new KeyRead(source.name(), key);
+    return source.isTable() ? read : read.withFeatures(source.feature());
+  }
+
+  private void sendReads(
+      List<KeyRead> reads, long timeoutNanos, Consumer<List<ReadResult>> callback) {
+    if (!scheduler.isClosed()) {
+      reader.read(
+          reads,
+          new ReadOptions(
+              Limits.STALENESS_BUDGET,
+              OnStale.REFUSE,
+              Duration.ofNanos(timeoutNanos),
+              Consistency.LATEST,
+              new Session()),
+          context -> callback.accept(context.results()));
+    }
+  }
+
+  private void deliverResult(ReadResult result, List<Waiter> waiters, Runnable retry) {
+    ReadCause cause = result.cause();
+    if (cause == null
+        || cause == ReadCause.FORBIDDEN
+        || cause == ReadCause.UNKNOWN_VIEW
+        || cause == ReadCause.INVALID_REQUEST) {
+      waiters.forEach(waiter -> waiter.onResult(result));
+    } else {
+      waiters.forEach(waiter -> waiter.onFailedAttempt(String.valueOf(result.error())));
+      scheduler.createTimer(retry).scheduleAfter(RETRY_DELAY_NANOS);
+    }
+  }
+}

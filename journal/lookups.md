@@ -1,0 +1,44 @@
+# Lookups and references
+
+## Problem
+
+"Fuel payments of this card in the last hour" needs the merchant's category in the payment. In 0.4.0 each producer had to join it, and a Kafka topic's could not.
+
+## Choice: the client fills a field before it divides the event
+
+| option | why not |
+| --- | --- |
+| Join when a view folds the event | Replicas fold at different times, so they would differ. A replay would need every past row of the table. |
+| Join in each key's leader | An event's keys have different leaders, which would store different values. A leader would also wait for another partition while it orders writes. |
+| Join at read time | A card's window would need a read for each of its merchants. |
+| A copy of each table in each client | Memory follows the table, and the copy needs a freshness proof of its own. |
+
+HTTP, the Kafka port, topics and applications all write through the Java client. `LookupGate` holds a write there until `LookupTask` has its values, which `LookupValues` puts into every key's record.
+The stored event is then an ordinary one. No log or segment format changes, and the catalog gains field 2 of `StreamExtensions`.
+
+- **Reads** are `latest`, with no cache, so a row that was acknowledged before an event was sent is found. The writes of one poll share a batch for each view, with each key once. A decision reads alone, so that another key's stalled partition cannot delay it.
+- **Order.** A held write delays only its producer's later writes that share a key. One queue for all would let one stalled row stop a node's whole Kafka port.
+- **Keys.** The client has no SQL compiler, and must not gain one. `KeyTranslator` turns a subset of SQL into postfix steps, which share `Utf8Strings` with the compiled expressions.
+- **Failure** is a stored fact. `NAME_failed` is false after a lookup, true after a failed one, and null if none was made. An expression that reads a failed field has an evaluation error, so the existing `incomplete_features` marks exactly the affected windows.
+- **An outdated client** leaves that field null, so the leader refuses its live write (`WriteGuard`). A current client then refreshes its catalog, and passes its unacknowledged records through the gate again.
+- **One meaning for each field.** A lookup fills only a new field, and can be removed but not changed. Otherwise history would hold two meanings that nothing tells apart.
+
+## Beside other features
+
+| feature | meaning |
+| --- | --- |
+| Replay, training sets, added keys, splits, restores | They read or copy the stored value, and look nothing up. |
+| Backfill | It takes both fields from its input. Today's row would leak the future into old events. |
+| Resends | The first copy wins. `FieldHasher` omits both fields, so another value is no conflict. If a first attempt reached only some keys, and the row changed before the application's resend, the keys keep different values. |
+| Erasure | A looked-up value is part of its event, and goes with it. `LookupCheck` refuses a source that can hold an entity's key. Other values of an erased row stay in the events that copied them. |
+| Freshness | A topic's event is unacknowledged while it waits, so its stream's bound grows. A lookup of that stream's own view would then wait for itself, and `apply` refuses it. |
+
+`LookupTest` has the scenarios.
+
+## References: designed, not built
+
+A reference copies fields from another stream's newest event with a key, as a chargeback does from its payment. `apply` refuses `references` and `window_time_field` as unknown keys.
+
+It is a lookup with another source: a `latest` read of that key's history, in place of a view's row. So it shares the gate, the failure field and the leader's check, and its stored events need no new format.
+Its definition is field 3 of `StreamExtensions`. The read is a new request, since a scan needs the `export` role and has no bound.
+`window_time_field` is a property of a feature. It chooses the bucket and leaves `event_time` alone, so a training row sees a chargeback only after it became known. Only `count` and `sum` can take events in any order of that time.
