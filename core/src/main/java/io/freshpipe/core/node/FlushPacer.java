@@ -132,6 +132,10 @@ final class FlushPacer {
     return isFlushing;
   }
 
+  boolean isRegularFlushDue(long nowNanos) {
+    return nowNanos >= regularDeadlineNanos;
+  }
+
   /** Returns whether the flush is a regular one, which appends all staged writes. */
   boolean startFlush(long nowNanos) {
     flushStartNanos = nowNanos;
@@ -139,7 +143,7 @@ final class FlushPacer {
     isUrgent = hasUrgentWork;
     hasUrgentWork = false;
     hasUnpacedWork = false;
-    boolean isRegular = nowNanos >= regularDeadlineNanos;
+    boolean isRegular = isRegularFlushDue(nowNanos);
     regularDeadlineNanos = isRegular ? NO_DEADLINE : regularDeadlineNanos;
     return isRegular;
   }

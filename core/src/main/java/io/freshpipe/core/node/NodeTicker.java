@@ -57,7 +57,11 @@ final class NodeTicker {
   private void startTick(long nowNanos) {
     context
         .getReplication()
-        .updatePacing(context.getLimits().getLiveRecordRate(nowNanos), nowNanos);
+        .updatePacing(
+            new PacingInterval.RecordRates(
+                context.getLimits().getLiveRecordRate(nowNanos),
+                context.getLimits().getNodeRecordRate(nowNanos)),
+            nowNanos);
     ReplicaTimers timers = node.replicaSet().getTimers();
     CyclePacer.Tick tick =
         pacer.startTick(

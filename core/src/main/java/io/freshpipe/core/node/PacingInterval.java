@@ -13,11 +13,18 @@ import java.util.concurrent.TimeUnit;
 final class PacingInterval {
   private static final long MIN_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
-  /**
-   * The load above which each interval from {@link #MIN_NANOS} on is used. The last is 96 ms, a
-   * twentieth of the freshness budget.
-   */
-  private static final double[] LOAD_THRESHOLDS = {0.30, 0.35, 0.40, 0.50, 0.60, 0.70};
+  /** The longest interval is 96 ms, a twentieth of the freshness budget. */
+  private static final int MAX_DOUBLING_COUNT = 5;
+
+  // The loads above which the shortest and the longest interval are used.
+  private static final double FIRST_THRESHOLD = 0.35;
+  private static final double LAST_THRESHOLD = 0.68;
+
+  // A node with few writes has CPU time to spend on their latency, so its first threshold is
+  // higher. That advantage ends between these live records a second.
+  private static final double LIGHT_FIRST_THRESHOLD = 0.60;
+  private static final double LIGHT_RECORD_RATE = 10_000;
+  private static final double HEAVY_RECORD_RATE = 20_000;
 
   /** Exceeds the load that one doubling saves, or the interval would alternate. */
   private static final double HYSTERESIS = 0.12;
@@ -27,37 +34,47 @@ final class PacingInterval {
 
   private static final long MIN_FALL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** With this many records, an interval's fixed costs are negligible beside theirs. */
-  private static final long MAX_RECORD_COUNT = 8192;
+  /**
+   * An interval with this many records is never used, since its fixed costs are negligible beside
+   * theirs. One with fewer has a threshold that is higher by the square of their fraction.
+   */
+  private static final double MAX_RECORD_COUNT = 10_000;
 
   private int doublingCount = -1;
   private long changedNanos;
   private volatile long intervalNanos;
+
+  /** The live records that the shard, and its whole node, store each second. */
+  record RecordRates(long shardRate, long nodeRate) {}
 
   /** Any thread may call this. */
   long getNanos() {
     return intervalNanos;
   }
 
-  /** Takes the loop's load, and the live records that the shard stores each second. */
-  void updateInterval(double load, long recordsPerSecond, long nowNanos) {
+  void updateInterval(double load, RecordRates rates, long nowNanos) {
     long elapsedNanos = nowNanos - changedNanos;
-    int nextCount = doublingCount + 1;
     if (elapsedNanos >= MIN_RISE_DELAY_NANOS
-        && nextCount < LOAD_THRESHOLDS.length
-        && load > LOAD_THRESHOLDS[nextCount]
-        && countRecords(nextCount, recordsPerSecond) <= MAX_RECORD_COUNT) {
-      setDoublingCount(nextCount, nowNanos);
+        && doublingCount < MAX_DOUBLING_COUNT
+        && load > computeThreshold(doublingCount + 1, rates)) {
+      setDoublingCount(doublingCount + 1, nowNanos);
     } else if (elapsedNanos >= MIN_FALL_DELAY_NANOS
         && doublingCount >= 0
-        && (load < LOAD_THRESHOLDS[doublingCount] - HYSTERESIS
-            || countRecords(doublingCount, recordsPerSecond) > 1.25 * MAX_RECORD_COUNT)) {
+        && load < computeThreshold(doublingCount, rates) - HYSTERESIS) {
       setDoublingCount(doublingCount - 1, nowNanos);
     }
   }
 
-  private static double countRecords(int doublingCount, long recordsPerSecond) {
-    return recordsPerSecond * ((MIN_NANOS << doublingCount) / 1e9);
+  /** Returns the load above which the interval with {@code count} doublings is used. */
+  private static double computeThreshold(int count, RecordRates rates) {
+    double heaviness =
+        Math.clamp(
+            (rates.nodeRate() - LIGHT_RECORD_RATE) / (HEAVY_RECORD_RATE - LIGHT_RECORD_RATE), 0, 1);
+    double first = LIGHT_FIRST_THRESHOLD + heaviness * (FIRST_THRESHOLD - LIGHT_FIRST_THRESHOLD);
+    double recordFraction = rates.shardRate() * ((MIN_NANOS << count) / 1e9) / MAX_RECORD_COUNT;
+    return first
+        + (LAST_THRESHOLD - first) * count / MAX_DOUBLING_COUNT
+        + recordFraction * recordFraction;
   }
 
   private void setDoublingCount(int count, long nowNanos) {

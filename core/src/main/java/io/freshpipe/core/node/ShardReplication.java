@@ -168,9 +168,9 @@ final class ShardReplication implements RaftHost {
   }
 
   /** Samples the loop's load, and adjusts the interval. Called at each tick. */
-  void updatePacing(long recordsPerSecond, long nowNanos) {
+  void updatePacing(PacingInterval.RecordRates rates, long nowNanos) {
     loopLoad.updateLoad(nowNanos);
-    pacingInterval.updateInterval(loopLoad.getLoad(), recordsPerSecond, nowNanos);
+    pacingInterval.updateInterval(loopLoad.getLoad(), rates, nowNanos);
     pacer.setInterval(pacingInterval.getNanos(), network.getClusterClock().getOffsetMillis());
     heartbeats.setPacing(pacer.getRegularIntervalNanos(), loopLoad.getLoad());
   }
@@ -199,11 +199,13 @@ final class ShardReplication implements RaftHost {
     if (pacer.isFlushing() || nowNanos < updateFlushDeadline(nowNanos)) {
       return;
     }
-    boolean appendsAllWrites = pacer.startFlush(nowNanos);
-    if (appendsAllWrites) {
-      runAppends(stagedAppends);
+    if (pacer.isRegularFlushDue(nowNanos) && !runStagedAppends()) {
+      return;
     }
-    runAppends(urgentAppends);
+    boolean appendsAllWrites = pacer.startFlush(nowNanos);
+    for (Runnable append = urgentAppends.poll(); append != null; append = urgentAppends.poll()) {
+      append.run();
+    }
     urgentPeerIds.forEach(peerId -> network.beginMessage(peerId, PeerChannel.URGENT_FLUSH));
     urgentPeerIds.clear();
     unflushedGroups.forEach(RaftGroup::requestSync);
@@ -212,10 +214,16 @@ final class ShardReplication implements RaftHost {
     }
   }
 
-  private static void runAppends(Queue<Runnable> appends) {
-    for (Runnable append = appends.poll(); append != null; append = appends.poll()) {
+  /** Returns whether all have run. A round's appends take several slices, with reads between. */
+  private boolean runStagedAppends() {
+    long endNanos = getNowNanos() + LoopScheduler.SLICE_NANOS;
+    for (Runnable append = stagedAppends.poll(); append != null; append = stagedAppends.poll()) {
       append.run();
+      if (getNowNanos() >= endNanos) {
+        break;
+      }
     }
+    return stagedAppends.isEmpty();
   }
 
   /** Adds the groups' appends and replies, and then the heartbeats, to the next frames. */

@@ -87,6 +87,10 @@ public final class ResourceLimits {
     return (long) Math.ceil(idPacer.getRate(nowNanos) * weight.getFraction());
   }
 
+  public long getNodeRecordRate(long nowNanos) {
+    return idPacer.getRate(nowNanos);
+  }
+
   /** Returns why the node is slowing live writes, or null. */
   public @Nullable String findPacingReason(long nowNanos) {
     return idPacer.isLimiting(nowNanos) ? RecentIdPacer.REASON : null;

@@ -26,12 +26,21 @@ final class PacingIntervalTest {
   @Test
   void highRecordRateLimitsTheInterval() {
     runSeconds(3, 20_000, _ -> 1);
-    runSeconds(3, 300_000, _ -> 1);
+    runSeconds(3, 220_000, _ -> 1);
 
     assertThat(interval.getNanos()).isEqualTo(24 * MILLISECOND);
   }
 
-  /** Each doubling saves up to 0.1, which is the most that was measured. */
+  @Test
+  void halfBusyLoopIsPacedOnlyIfItHasManyWrites() {
+    runSeconds(5, 9_000, _ -> 0.55);
+    assertThat(interval.getNanos()).isZero();
+
+    runSeconds(5, 22_000, _ -> 0.55);
+    assertThat(interval.getNanos()).isPositive();
+  }
+
+  /** A doubling saves up to 0.1 here, as it does on a real node. */
   @Test
   void intervalSettlesWhateverTheShareOfFixedCosts() {
     for (double variableLoad = 0.05; variableLoad < 0.9; variableLoad += 0.01) {
@@ -55,7 +64,8 @@ final class PacingIntervalTest {
     for (int i = 0; i < 20 * seconds; i++) {
       nowNanos += 50 * MILLISECOND;
       load += (plant.applyAsDouble((double) interval.getNanos() / MILLISECOND) - load) / 10;
-      interval.updateInterval(load, recordsPerSecond, nowNanos);
+      interval.updateInterval(
+          load, new PacingInterval.RecordRates(recordsPerSecond, recordsPerSecond), nowNanos);
       intervals.add(interval.getNanos());
     }
     return intervals;
