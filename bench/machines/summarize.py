@@ -21,7 +21,7 @@ MAX_QUIET_FLOOR_PERCENT = 0.05
 THREAD_GROUP_COUNT = 8
 REPORT_FIGURES = (
     "valid", "violation_count", "refused_write_count", "context_age_p50_ms", "context_age_p999_ms", "read_p50_ms", "read_p99_ms",
-    "ack_p50_ms", "ack_p99_ms", "ack_p999_ms", "ack_max_ms", "client_frames_per_decision")
+    "ack_p50_ms", "ack_p99_ms", "ack_p999_ms", "ack_max_ms", "client_frames_per_decision", "not_fresh_by_partition", "not_fresh_by_node")
 
 Record = dict[str, Any]
 
@@ -170,8 +170,9 @@ def print_nodes(window: Window, nodes: list[Path]) -> None:
     def summarize_nodes(name: str, members: list[Path]) -> Record:
         usage = window.read_records(members, "usage.jsonl")
         rates = average_rates(usage, "io_rates")
+        running, waiting = (average_rates(usage, group)["shard"] for group in ("thread_cores", "thread_waiting_cores"))
         return {
-            "node": name, **summarize_cores(usage),
+            "node": name, **summarize_cores(usage), "loop_running": running, "loop_waiting": waiting,
             **{rate: rates[rate] for rate in ("segments_in", "segments_out", "disk_read_mb", "disk_written_mb", "disk_busy")},
             "transfers": fmean(count_transfers(window.read_records([node], "metrics.jsonl")) for node in members),
             "peak_mib": max((record["resident_mib"] for record in usage), default=0),
