@@ -51,7 +51,8 @@ class StubNode:
                 client_ports.add(self.client_address[1])
                 # The last reply repeats.
                 reply = pending.pop(0) if len(pending) > 1 else pending[0]
-                requests.append((self.path, lines if "/events" in self.path else lines[0]))
+                is_write = "/events" in self.path or "/rows" in self.path
+                requests.append((self.path, lines if is_write else lines[0]))
                 time.sleep(reply.delay_s)
                 if reply.is_released is not None:
                     reply.is_released.wait(30)
@@ -67,6 +68,9 @@ class StubNode:
                         self.send_header("Content-Length", str(len(content)))
                     self.end_headers()
                     self.wfile.write(content)
+
+            def do_DELETE(self) -> None:
+                self.do_POST()
 
             def log_message(self, format: str, *args: object) -> None:
                 pass

@@ -7,12 +7,14 @@ import time
 import unittest
 from datetime import datetime, timezone
 from unittest import mock
+from urllib.parse import parse_qs, urlsplit
 
 from freshpipe import (
     AsyncClient,
     Client,
     EventWrite,
     KeyRead,
+    LookupResult,
     NodeError,
     ReadResult,
     ReadStatus,
@@ -183,6 +185,31 @@ class ClientTest(unittest.TestCase):
             [(result.status.name, result.conflict) for result in written],
             [("DUPLICATE", True), ("ACCEPTED", False)],
         )
+
+    def test_reads_the_lookups_of_a_write(self) -> None:
+        lookups = {"category": {"status": "FRESH", "staleness_bound_ms": 14}}
+        node = StubNode(Reply({"results": [{"status": "ACCEPTED", "lookups": lookups}]}))
+        [written] = self.create_client(node).write_events("payments", [{}])
+        self.assertEqual(written.lookups, {"category": LookupResult(ReadStatus.FRESH, 14)})
+
+    def test_resends_all_rows_of_a_batch_with_its_write_id(self) -> None:
+        node = StubNode(
+            create_write_reply("ACCEPTED", "UNKNOWN"), create_write_reply("DUPLICATE", "ACCEPTED")
+        )
+        client = self.create_client(node)
+        rows = [{"id": "a"}, {"id": "b"}]
+        written = client.write_rows("merchants", rows)
+        client.write_rows("merchants", rows)
+        self.assertEqual([result.status for result in written], [WriteStatus.ACCEPTED] * 2)
+        self.assertEqual([body for _, body in node.requests], [rows] * 3)
+        ids = [parse_qs(urlsplit(path).query)["write_id"] for path, _ in node.requests]
+        self.assertEqual(ids[0], ids[1])
+        self.assertNotEqual(ids[0], ids[2])
+
+    def test_deletes_a_row_by_its_encoded_key(self) -> None:
+        node = StubNode(create_write_reply("ACCEPTED"))
+        self.assertTrue(self.create_client(node).delete_row("t", "a/b", version=3).is_acknowledged)
+        self.assertRegex(node.requests[0][0], r"^/v1/tables/t/rows/a%2Fb\?version=3&")
 
     def test_ages_a_stale_answer_while_it_asks_other_nodes(self) -> None:
         client = self.create_client(

@@ -176,6 +176,33 @@ class TopicIntegrationTest {
   }
 
   @Test
+  void eventsOfATopicAndTheKafkaPortGetTheirLookups() throws Exception {
+    kafka.createTopic("rated", 2);
+    String table = "tables: {rates: {key: id, fields: {id: long, rate: long}}}";
+    fixture.runSuccessfully("apply", fixture.writeFile("rates.yaml", table), "--wait");
+    fixture.callRoute(
+        1,
+        "POST",
+        "/v1/tables/rates/rows",
+        "[{\"id\": 1, \"rate\": 10}, {\"id\": 2, \"rate\": 200}]");
+    sendValue("rated", 0, createJson(1, Duration.ofHours(1)));
+    String pipeline =
+        createPipeline("rated", "")
+            .replace(
+                "amount: long}",
+                "amount: long, rate: long}\n    lookups: {rate: {table: rates, key: amount, field: rate}}")
+            .replace("value: amount", "value: rate");
+    fixture.runSuccessfully("apply", fixture.writeFile("rated.yaml", pipeline), "--wait");
+    waitForTotal("rated", 10);
+
+    sendValue("rated", 1, createJson(2, Duration.ZERO));
+    sendValue("rated", 1, createJson(3, Duration.ZERO));
+    sendToKafkaPort("rated", createJson(2, Duration.ZERO), 3);
+
+    waitForTotal("rated", 410);
+  }
+
+  @Test
   void tombstoneWithAnAvroOrBinaryKeyDeletesItsRow() throws Exception {
     kafka.createTopic("bins", 1);
     int schemaId = kafka.registerSchema("bins-key", "AVRO", "\"long\"");

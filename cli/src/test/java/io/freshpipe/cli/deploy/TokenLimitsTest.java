@@ -15,6 +15,7 @@ import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
+import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -206,6 +207,33 @@ class TokenLimitsTest {
     assertThat(applyPipeline(deployer, pipeline)).startsWith("1 ").contains(NAME_REFUSAL);
 
     assertThat(admin.runCommand("pipeline", "show")).startsWith("0 ").isEqualTo(before);
+  }
+
+  @Test
+  void writerOfAStreamWithALookupMustBeAbleToReadItsTable() throws Exception {
+    String stream =
+        "streams: {fraud_orders: {retention: 1d, fields: {card_id: string%s}, keys: {card: card_id}%s}}";
+    String withLookup =
+        stream.formatted(
+            ", note: string", ", lookups: {note: {table: merchants, key: card_id, field: note}}");
+    assertThat(applyPipeline(admin, stream.formatted("", ""))).startsWith("0 ");
+
+    assertThat(applyPipeline(admin, withLookup))
+        .startsWith("1 ")
+        .contains("team", "slow-http", "--force");
+    assertThat(applyPipeline(admin, withLookup, "--force")).startsWith("0 ");
+
+    assertThat(applyPipeline(admin, withLookup)).startsWith("0 ");
+    assertThat(post(team, "/v1/streams/fraud_orders/events", formatEvent("c")).body())
+        .contains("has lookups", NAME_REFUSAL);
+    assertThatThrownBy(() -> team.produceEvents("fraud_orders", formatEvent("c")))
+        .hasMessageContaining("Not authorized");
+    try (FreshpipeClient client = team.connectClient()) {
+      WriteResult result = client.writeBlocking("fraud_orders", createEvent("c"));
+      assertThat(result.status()).isEqualTo(WriteStatus.REJECTED);
+      assertThat(result.error()).contains("the lookup of note", NAME_REFUSAL);
+    }
+    admin.produceEvents("fraud_orders", formatEvent("c"));
   }
 
   @Test

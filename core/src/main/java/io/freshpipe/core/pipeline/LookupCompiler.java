@@ -17,12 +17,15 @@ import io.freshpipe.protocol.catalog.StreamSchema.Field;
 import io.freshpipe.protocol.catalog.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Merges the {@code lookups} of a pipeline file into a stream. {@link LookupCheck} checks what they
  * read, since that may follow in the file.
  */
-final class LookupCompiler {
+public final class LookupCompiler {
   private static final int MAX_LOOKUPS = 64;
 
   private final StreamSchema stream;
@@ -43,6 +46,41 @@ final class LookupCompiler {
     this.previousFieldCount = previousFieldCount;
     fields = new ArrayList<>(stream.fields());
     lookups = new ArrayList<>(stream.getLookups());
+  }
+
+  /**
+   * Returns, by stream, the tables and views that a file's lookups read, or throws {@link
+   * PipelineException}.
+   */
+  public static Map<String, List<String>> readSourceNames(String yaml) {
+    Map<String, List<String>> names = new TreeMap<>();
+    YamlValue.Section file =
+        YamlReader.readDocument(yaml, new Diagnostics())
+            .readSection(PipelineCompiler.SECTION_NAMES);
+    for (YamlValue stream : file.readEntries("streams", Integer.MAX_VALUE)) {
+      names.put(
+          stream.getName(),
+          stream.readEntries(Integer.MAX_VALUE).stream()
+              .filter(setting -> setting.getName().equals("lookups"))
+              .flatMap(setting -> setting.readEntries(MAX_LOOKUPS).stream())
+              .flatMap(
+                  lookup ->
+                      Stream.concat(
+                          listSettings(lookup, "table", "view"),
+                          listSettings(lookup, "key")
+                              .flatMap(hop -> listSettings(hop, "table", "view"))))
+              .map(YamlValue::readName)
+              .distinct()
+              .toList());
+    }
+    return names;
+  }
+
+  private static Stream<YamlValue> listSettings(YamlValue value, String... names) {
+    return value.isScalar()
+        ? Stream.empty()
+        : value.readEntries(Integer.MAX_VALUE).stream()
+            .filter(setting -> List.of(names).contains(setting.getName()));
   }
 
   /** Returns the stream with the lookups of {@code section}, and their failure fields. */

@@ -108,7 +108,8 @@ final class AccessGuard {
     boolean isPublic = isPublicRoute(request.method(), match.template());
     Principal principal = isPublic && !hasBody ? Principal.ANONYMOUS : authenticateRequest(request);
     Caller caller =
-        new Caller(principal, () -> logRefusal(request, match, principal, remoteAddress));
+        new Caller(
+            principal, authenticator, () -> logRefusal(request, match, principal, remoteAddress));
     Role role = findRequiredRole(request.method(), match.template());
     if (role != null) {
       caller.requireRole(role);

@@ -147,6 +147,13 @@ final class AdminRoutes {
               .newDecoder()
               .decode(ByteBuffer.wrap(body, start, body.length - start))
               .toString();
+      String refusal =
+          request.getFlag("force")
+              ? null
+              : LookupWriters.findRefusal(yaml, node.getCatalog(), request.caller());
+      if (refusal != null) {
+        throw new ApiException(HttpResponseStatus.CONFLICT, refusal);
+      }
       return topics
           .applyPipeline(
               new AdminCommand.Apply(

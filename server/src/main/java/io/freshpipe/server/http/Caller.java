@@ -1,7 +1,9 @@
 package io.freshpipe.server.http;
 
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.server.security.Authenticator;
 import io.freshpipe.server.security.Principal;
 import io.freshpipe.server.security.Role;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -14,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param refusalLogger writes the audit log's line for a refusal
  */
-record Caller(Principal principal, Runnable refusalLogger) {
-  static final Caller LOCAL = new Caller(Principal.LOCAL, () -> {});
+record Caller(Principal principal, Authenticator authenticator, Runnable refusalLogger) {
+  static final Caller LOCAL = new Caller(Principal.LOCAL, Authenticator.ALLOW_ALL, () -> {});
 
   void requireRole(Role role) {
     refuseRequest(principal.findRefusal(role));
@@ -23,6 +25,12 @@ record Caller(Principal principal, Runnable refusalLogger) {
 
   void requireName(String name) {
     refuseRequest(principal.findNameRefusal(name));
+  }
+
+  /** Returns {@code stream}, whose lookups the token must be able to make. */
+  StreamSchema requireLookups(StreamSchema stream) {
+    refuseRequest(principal.findLookupRefusal(stream));
+    return stream;
   }
 
   /** Requires a view's name and those of its streams, for a request that shows their events. */

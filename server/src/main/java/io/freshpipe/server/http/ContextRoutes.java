@@ -190,6 +190,7 @@ final class ContextRoutes {
       ApiRequest request, DecisionEvent write, List<KeyRead> reads, ReadOptions options) {
     FreshpipeClient client = clients.selectDecisionClient(request.clientId());
     return ClusterRouting.getStream(node, client, write.stream(), null)
+        .thenApply(request.caller()::requireLookups)
         .thenCompose(
             _ -> {
               EncodedEvent event = write.encodeEvent(client);

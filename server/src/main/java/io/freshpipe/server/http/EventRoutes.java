@@ -10,7 +10,6 @@ import io.freshpipe.client.WriteStatus;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.PartitionedWatermark;
-import io.freshpipe.server.security.Role;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
@@ -92,7 +91,7 @@ final class EventRoutes {
     Session session = ContextRoutes.openSession(request.findString("session_token"));
     FreshpipeClient client = clients.selectClient();
     return ClusterRouting.getStream(node, client, request.getString("stream"), source)
-        .thenApply(schema -> checkLookupRole(schema, request))
+        .thenApply(request.caller()::requireLookups)
         .thenCompose(
             schema ->
                 findWatermark(schema, source)
@@ -127,13 +126,6 @@ final class EventRoutes {
               }
               return response;
             });
-  }
-
-  private static StreamSchema checkLookupRole(StreamSchema schema, ApiRequest request) {
-    if (schema.hasActiveLookups()) {
-      request.caller().requireRole(Role.READ);
-    }
-    return schema;
   }
 
   private CompletableFuture<Optional<PartitionedWatermark<Long>>> findWatermark(

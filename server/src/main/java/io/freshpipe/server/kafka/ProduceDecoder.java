@@ -203,6 +203,10 @@ final class ProduceDecoder {
     if (schema == null) {
       throw new UnknownTopicOrPartitionException("no stream has the topic's name");
     }
+    refusal = producer.findLookupRefusal(schema);
+    if (refusal != null) {
+      throw new TopicAuthorizationException(refusal);
+    }
     DefaultRecordBatch header = RecordBatchReader.openBatch(partition.records());
     batch.identifyBatch(
         schema, findRange(schema, partition.index(), header), header.maxTimestamp());

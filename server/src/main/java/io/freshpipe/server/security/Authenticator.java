@@ -1,5 +1,6 @@
 package io.freshpipe.server.security;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the holder of a token. It is thread-safe and does not block. */
@@ -17,6 +18,10 @@ public interface Authenticator {
    */
   default int getVersion() {
     return 0;
+  }
+
+  default List<Principal> listPrincipals() {
+    return List.of();
   }
 
   /** Returns whether the tokens in force are older than their file, which cannot be loaded. */

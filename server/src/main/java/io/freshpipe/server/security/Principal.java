@@ -2,9 +2,14 @@ package io.freshpipe.server.security;
 
 import io.freshpipe.core.pipeline.NamePatterns;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.Lookup;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +54,28 @@ public record Principal(
         ? null
         : describeNameLimit(
             "'" + usedName.substring(0, Math.min(usedName.length(), MAX_QUOTED_NAME_LENGTH)) + "'");
+  }
+
+  /** Returns why this principal may not make the lookups of a write to {@code stream}, or null. */
+  public @Nullable String findLookupRefusal(StreamSchema stream) {
+    String refusal =
+        stream.hasActiveLookups()
+            ? findReadRefusal(
+                stream.listActiveLookups().stream()
+                    .flatMap(lookup -> lookup.listSources().stream())
+                    .map(Lookup.Source::name)
+                    .toList())
+            : null;
+    return refusal == null ? null : "stream '" + stream.name() + "' has lookups, but " + refusal;
+  }
+
+  /** Returns why this principal may not read one of some views and tables, or null. */
+  public @Nullable String findReadRefusal(List<String> viewNames) {
+    return viewNames.stream()
+        .flatMap(view -> Stream.of(findRefusal(Role.READ), findNameRefusal(view)))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Like {@link #findNameRefusal}, for a use of {@code view} that shows its streams' events. */

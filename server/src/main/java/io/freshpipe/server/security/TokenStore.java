@@ -66,6 +66,11 @@ public final class TokenStore implements Authenticator {
   }
 
   @Override
+  public List<Principal> listPrincipals() {
+    return grants.stream().map(Grant::principal).toList();
+  }
+
+  @Override
   public int getVersion() {
     return version.get();
   }
