@@ -79,6 +79,7 @@ final class NodeTicker {
     int dueCount =
         timers.takeDuePartitions(
             tick.intervalNanos() + tick.latenessNanos(),
+            context.getReplication().getPacingIntervalNanos(),
             partition -> addTimerStep(stepNanos -> tickReplica(partition, watermarks, stepNanos)),
             partition ->
                 addHousekeepingStep(stepNanos -> runReplicaHousekeeping(partition, stepNanos)));

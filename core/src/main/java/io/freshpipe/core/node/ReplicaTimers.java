@@ -14,6 +14,7 @@ final class ReplicaTimers {
   private static final long MIN_HOUSEKEEPING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_HOUSEKEEPING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long HOUSEKEEPING_NANOS_PER_REPLICA = TimeUnit.MICROSECONDS.toNanos(200);
+  private static final int PACING_INTERVALS_PER_HOUSEKEEPING = 5;
 
   private static final long MIN_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long IDLE_NANOS_PER_REPLICA = TimeUnit.MILLISECONDS.toNanos(2);
@@ -85,7 +86,11 @@ final class ReplicaTimers {
    * Passes on the partitions that are due, {@code elapsedNanos} after the previous call. Returns
    * the number of ticks.
    */
-  int takeDuePartitions(long elapsedNanos, IntConsumer onTickDue, IntConsumer onHousekeepingDue) {
+  int takeDuePartitions(
+      long elapsedNanos,
+      long pacingIntervalNanos,
+      IntConsumer onTickDue,
+      IntConsumer onHousekeepingDue) {
     quiescentTicks.takeTurns(
         elapsedNanos, RaftGroup.QUIESCENT_TICK_NANOS, false, duePartitions::set);
     idleTicks.takeTurns(
@@ -97,7 +102,9 @@ final class ReplicaTimers {
     housekeeping.takeTurns(
         elapsedNanos,
         Math.clamp(
-            partitions.length * HOUSEKEEPING_NANOS_PER_REPLICA,
+            Math.max(
+                partitions.length * HOUSEKEEPING_NANOS_PER_REPLICA,
+                PACING_INTERVALS_PER_HOUSEKEEPING * pacingIntervalNanos),
             MIN_HOUSEKEEPING_NANOS,
             MAX_HOUSEKEEPING_NANOS),
         false,

@@ -14,8 +14,8 @@ public interface NodeClock {
   }
 
   /**
-   * Returns the time in which the calling thread has run or waited for a CPU, or 0 if not known.
-   * Only differences on one thread have a meaning.
+   * Returns the time in which the calling thread has run or waited for a CPU, steal time included,
+   * or 0 if not known. Only differences on one thread have a meaning.
    */
   default long getThreadAwakeNanos() {
     return 0;

@@ -22,6 +22,8 @@ final class CpuLoadSampler {
   private final Path procDirectory;
   private long previousIdleTicks;
   private long previousTotalTicks;
+  private long previousStealTicks;
+  private volatile double stealShare;
 
   CpuLoadSampler(Path procDirectory) {
     this.procDirectory = procDirectory;
@@ -35,6 +37,7 @@ final class CpuLoadSampler {
     }
     long idleTicks = 0;
     long totalTicks = 0;
+    long stealTicks = 0;
     try (Stream<String> lines = Files.lines(statisticsFile)) {
       BigInteger affinity = readAffinity();
       // The first line is the sum of all CPUs.
@@ -43,6 +46,7 @@ final class CpuLoadSampler {
         if (affinity.testBit(Integer.parseInt(columns[0].substring("cpu".length())))) {
           idleTicks +=
               Long.parseLong(columns[IDLE_COLUMN]) + Long.parseLong(columns[IO_WAIT_COLUMN]);
+          stealTicks += Long.parseLong(columns[STEAL_COLUMN]);
           for (int column = 1; column <= STEAL_COLUMN; column++) {
             totalTicks += Long.parseLong(columns[column]);
           }
@@ -53,9 +57,17 @@ final class CpuLoadSampler {
     }
     long elapsedTicks = totalTicks - previousTotalTicks;
     long busyTicks = elapsedTicks - (idleTicks - previousIdleTicks);
+    stealShare =
+        Math.clamp((double) (stealTicks - previousStealTicks) / Math.max(1, busyTicks), 0, 1);
+    previousStealTicks = stealTicks;
     previousIdleTicks = idleTicks;
     previousTotalTicks = totalTicks;
     return Math.clamp((double) busyTicks / Math.max(1, elapsedTicks), 0, 1);
+  }
+
+  /** Returns the part of the last sample's load that a hypervisor withheld. */
+  double getStealShare() {
+    return stealShare;
   }
 
   private BigInteger readAffinity() throws IOException {

@@ -15,8 +15,8 @@ public final class SystemClock implements NodeClock {
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final long originNanos = System.nanoTime() - FIRST_READING_NANOS;
   private final CpuLoadSampler loadSampler = new CpuLoadSampler(Path.of("/proc"));
-  private final ThreadLocal<RunQueueTime> runQueueTimes =
-      ThreadLocal.withInitial(RunQueueTime::new);
+  private final ThreadLocal<AwakeTime> awakeTimes =
+      ThreadLocal.withInitial(() -> new AwakeTime(Path.of("/proc/thread-self/schedstat")));
   private volatile double cpuLoad;
 
   /**
@@ -52,6 +52,6 @@ public final class SystemClock implements NodeClock {
 
   @Override
   public long getThreadAwakeNanos() {
-    return getThreadCpuNanos() + runQueueTimes.get().readWaitNanos();
+    return awakeTimes.get().readAwakeNanos(getThreadCpuNanos(), loadSampler.getStealShare());
   }
 }

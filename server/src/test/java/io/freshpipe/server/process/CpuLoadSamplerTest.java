@@ -24,5 +24,6 @@ final class CpuLoadSamplerTest {
         directory.resolve("stat"), statistics.formatted(100, "70 0 10 30 10 0 5 25 20 0"));
 
     assertThat(sampler.sampleLoad()).isEqualTo(0.6);
+    assertThat(sampler.getStealShare()).isEqualTo(25.0 / 60);
   }
 }
