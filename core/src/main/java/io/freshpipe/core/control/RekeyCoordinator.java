@@ -48,6 +48,9 @@ public final class RekeyCoordinator {
   // Clients that read learn of the key in this time, so none of their writes is refused.
   private static final long OFFER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  // No write waits for a handover's last pass, but it must end long before leaders stop staging.
+  private static final long MAX_PASS_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final NodeTracker tracker;
   private final ErasureRepeater erasureRepeater = new ErasureRepeater();
   // By stream id and entity id.
@@ -236,7 +239,8 @@ public final class RekeyCoordinator {
       return next == null ? key : key.withRekeyState(0, merged.withPhase(next, version));
     }
     if (!progress.holdsWrites()) {
-      if (passNanos > timeoutNanos / 2
+      boolean canHandOver = metadata.featureLevel() >= FeatureLevels.FIFTH;
+      if (passNanos > (canHandOver ? MAX_PASS_NANOS : timeoutNanos / 2)
           || nowNanos < schedule.retryDeadlineNanos
           || timeMillis == 0
           || hasHandover
@@ -244,7 +248,7 @@ public final class RekeyCoordinator {
         return checkpoint;
       }
       schedule.holdStartNanos = nowNanos;
-      hasHandover = metadata.featureLevel() >= FeatureLevels.FIFTH;
+      hasHandover = canHandOver;
       Phase phase = hasHandover ? Phase.OFFERING : Phase.FENCING;
       return key.withRekeyState(0, merged.withPhase(phase, version));
     }

@@ -67,6 +67,8 @@ public final class PartitionLog implements RaftListener {
   private @Nullable OfferedSnapshot offeredSnapshot;
   private final RecentEntries recentEntries;
   private IndexedWatermark mark;
+  // The last result of findSealableMark, so that no call reads all unsealed entries again.
+  private IndexedWatermark sealableMark;
   private long lastOffset;
   private long lastLogAppendTime;
   // The entry that ends at lastOffset, or 0 if that is unknown, and its log append time.
@@ -131,6 +133,7 @@ public final class PartitionLog implements RaftListener {
     group = new RaftGroup(host.getReplication(), storage, this);
 
     mark = SnapshotStateCodec.decodeMark(group.getSnapshot());
+    sealableMark = mark;
     starts = new LogStartTracker(group, host.getLocalHistory(), host.getRuntime().random());
     manifests = new ManifestTracker(group);
     splits = new SplitTracker(group);
@@ -667,13 +670,16 @@ public final class PartitionLog implements RaftListener {
   private IndexedWatermark findSealableMark() {
     long pendingOffset = staging.findFirstPendingOffset(mark.getOffset());
     if (pendingOffset > mark.getOffset()) {
+      sealableMark = mark;
       return mark;
     }
-    IndexedWatermark sealable = getSealedMark();
-    while (sealable.getOffset() < pendingOffset - 1) {
-      sealable = sealable.advance(getBatch(sealable.index() + 1));
+    if (sealableMark.index() < getSealedMark().index()) {
+      sealableMark = getSealedMark();
     }
-    return sealable;
+    while (sealableMark.getOffset() < pendingOffset - 1) {
+      sealableMark = sealableMark.advance(getBatch(sealableMark.index() + 1));
+    }
+    return sealableMark;
   }
 
   StagingTracker getStaging() {
