@@ -1,23 +1,32 @@
 package io.freshpipe.server.process;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** Sums the time in which one thread has run or waited for a CPU. Only Linux reports the waits. */
 final class AwakeTime {
   /** A stopped virtual machine reports nothing but steal time. */
   private static final double MAX_STEAL_SHARE = 0.9;
 
-  private final Path schedulerStatistics;
-  private final boolean isWaitReported;
+  private final @Nullable RandomAccessFile statisticsFile;
+  private final byte[] line = new byte[64];
   private long previousCpuNanos;
   private long runningNanos;
-  private long waitNanos;
 
   AwakeTime(Path schedulerStatistics) {
-    this.schedulerStatistics = schedulerStatistics;
-    isWaitReported = Files.exists(schedulerStatistics);
+    try {
+      statisticsFile =
+          Files.exists(schedulerStatistics)
+              ? new RandomAccessFile(schedulerStatistics.toFile(), "r")
+              : null;
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot open " + schedulerStatistics, exception);
+    }
   }
 
   /**
@@ -28,13 +37,16 @@ final class AwakeTime {
     runningNanos +=
         (long) ((cpuNanos - previousCpuNanos) / (1 - Math.min(stealShare, MAX_STEAL_SHARE)));
     previousCpuNanos = cpuNanos;
-    if (isWaitReported) {
-      try {
-        waitNanos = Long.parseLong(Files.readString(schedulerStatistics).split(" ", -1)[1]);
-      } catch (IOException _) {
-        // The process is out of file descriptors. The next reading includes this interval.
-      }
+    return runningNanos + (statisticsFile == null ? 0 : readWaitNanos(statisticsFile));
+  }
+
+  private long readWaitNanos(RandomAccessFile file) {
+    try {
+      file.seek(0);
+      String text = new String(line, 0, file.read(line), StandardCharsets.US_ASCII);
+      return Long.parseLong(text.split(" ", -1)[1]);
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot read the thread's scheduler statistics", exception);
     }
-    return runningNanos + waitNanos;
   }
 }

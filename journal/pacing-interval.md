@@ -1,0 +1,70 @@
+# One pacing interval
+
+**Problem.** On 100 two-core machines, 13 to 16% of decisions were late. The event loop never slept, and half of the load took 86% of its time, so its cost was in frames, flushes and wake-ups.
+A node flushed every 3 to 10 ms to stay 20 ms fresh, although the budget is 2 s. Its [rounds](append-rounds.md) followed the record rate, ended at 12 ms, and were ignored by clients above twelve nodes.
+
+## Design
+
+[The manual](../docs/pacing.md) has the table. These are the choices behind it.
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| The signal | The share of time in which the loop runs or waits for a CPU. | CPU time shows 0.5 for a loop that never sleeps. |
+| The law | A rising function of the load, with hysteresis. The load falls with the interval, so there is one equilibrium. | Holding the load at 0.8: a node at the nominal load would go unpaced, which takes 3.43 cores for three instead of 2.44. |
+| The bound | 96 ms, fixed. | The measured slack. Overload and elections reduce it, and a shorter interval would then add load. |
+| The steps | Doublings, at multiples of cluster time, so that nodes with different loads share flushes. | |
+| Flushes in an interval | Three, evenly spaced. | Two, close together, give about the same age by calculation. But a gap above 40 ms costs a bare TCP acknowledgment, and a follower would hold a late leader's entry for most of an interval. |
+| Who waits for the round | The producer. The leader appends in every regular flush. | Appends only in the round: a late frame, a backlog or a client with a short `maxLinger` would wait a whole interval. |
+| The round's time | Above 24 ms, a third of the nodes at each flush. | One time for all: a producer would send to 100 nodes at once. This was not measured. |
+
+A read whose session is ahead of its replica, and an election, ask for a flush within 2 ms. Without the first, `PacingTest` shows a session read that waits for the busy follower's next flush.
+
+## Each interval
+
+Three nodes on six CPUs, `kestrel.yaml`, TLS, 5x replays and factor 1, on a shared host. The settings rotated within one run, with two windows of 4 s each. Loop time and wake-ups are a node's.
+Ages and acknowledgments are the median of each 100 ms's maximum, in ms.
+
+| interval; poll | cores, all nodes | loop | wake-ups a second | age | acknowledgment |
+| --- | --- | --- | --- | --- | --- |
+| 0; none | 3.43 | 0.69 | 1,761 | 20 | 18 |
+| 6; none | 2.92 | 0.55 | 1,455 | 27 | 22 |
+| 12; none | 2.50 | 0.47 | 1,234 | 38 | 30 |
+| 12; 0.5 | 2.44 | 0.44 | 1,271 | 39 | 32 |
+| 24; 1 | 1.76 | 0.33 | 819 | 57 | 40 |
+| 48; 2 | 1.59 | 0.27 | 426 | 86 | 78 |
+| 96; none | 1.53 | 0.29 | 1,255 | 150 | 140 |
+| 96; 2 | 1.41 | 0.23 | 429 | 154 | 146 |
+
+At 48 and 96 ms, clients sent more packets than at 24, probably clock requests for the older proofs. Their own budget came later.
+
+**Polls by themselves,** at factor 6 and 24 ms, in the same way on a quiet machine:
+
+| poll | cores, all nodes | loop | wake-ups a second | each 100 ms's slowest read |
+| --- | --- | --- | --- | --- |
+| none | 4.32 | 0.83 | 943 | 10 |
+| 1 ms | 3.69 | 0.69 | 433 | 9 |
+| 2 ms | 3.55 | 0.66 | 293 | 10 |
+
+## Separate machines
+
+Twelve two-core machines with 80 clients and 20 producers at factor 1.5; one run each, on the same machines. The newer build also has the client's budget for extra attempts and cheaper ids, so this is not pacing's gain alone.
+
+| build | not fresh; the floor | loop: running; waiting | a node's peer segments received | replay, cores |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 6.4%; 3.3% | 0.53; 0.27 | 480-550 | 0.15 |
+| 5b8e1643 | 0.28%; 0.20% | 0.41; 0.14 | 270-320 | 0.38 |
+
+On 100 machines, the first law used 24 ms in 42% of the samples, 48 ms in 50% and 96 ms in 5%.
+
+## Wrong guesses
+
+- **The load alone cannot tell a light node from a busy one.** Unpaced, `card-only.yaml` has a load of 0.54 and the nominal load 0.71, but the first law held both at 12 ms.
+  That saved the first 39% of its CPU time, and raised its send-to-visible p99.9 from 24 to 41 ms. A node with few records now has higher thresholds.
+- **A decision with `write` at factor 1 took 12.9 ms at the median instead of 5.9,** since the interval stayed at 24 ms with a load of 0.41. That interval now ends at 0.43.
+- **A cap of 8,192 records in an interval was too high.** At factor 28 on 21 cores, shards with a load of 0.6 took 48 ms, and context age p99.9 was 117 ms. The threshold now rises with the records.
+- **The first load omitted steal time.** A node that lost 0.73 of its two cores reported 0.55, like its peers.
+- **Removing the wait for a frame's first answer** made a large unpaced cluster's writes slower in `WritePathTest`, 64 ms against 49. It stays for nodes that name no round.
+
+`AcknowledgmentBatch`, the slicing of a round's appends and rarer housekeeping were not measured by themselves.
+
+**Tests.** `PacingTest` and `PacingIntervalTest`, with `scripts/mutate pacing`. Two of eleven random seeds change the nodes' loads every few seconds.
