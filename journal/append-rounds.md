@@ -1,5 +1,7 @@
 # Rounds of appends
 
+[One pacing interval](pacing-interval.md) has replaced these constants.
+
 **Problem.** [Appending every 15 ms](urgent-flushes.md) raised the median acknowledgment from 13 to 23 ms, although the mean wait for an append rose by only 5.
 A partition has one batch in flight. The client sent it right after the previous acknowledgment, so it waited at the leader for most of an interval, and
 the records behind it waited for the append after that. The three leaders of an event also appended at unrelated times.

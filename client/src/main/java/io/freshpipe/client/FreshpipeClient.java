@@ -193,7 +193,10 @@ public final class FreshpipeClient implements AutoCloseable {
       return this;
     }
 
-    /** Limits how long a write waits to share a frame with others. The default is 20 ms. */
+    /**
+     * Limits how long a write waits to share a frame with others. The default is 100 ms, of which
+     * only a loaded node asks for more than 20.
+     */
     public Builder maxLinger(Duration duration) {
       maxLinger = duration;
       return this;
