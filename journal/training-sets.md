@@ -54,7 +54,8 @@ An independent tester (a model) wrote a label today, dated at its payment, and i
 It now orders a live record by the later of that and its acceptance. The property test compares both orders with a recomputation.
 
 - **Which segments does a chunk need?** A segment's last log append time bounds its delays, but for a rekey or an initial load it is days after the events, so each chunk would read all earlier segments. The reader learns the delays instead: it always meets a record at its event time first.
-- **A rekey's copies** had one rounded time, so that they share entries. A copy that was over a minute late now keeps its own. Nothing marks which kind a copy is, so times that could be the rounded one count as imported. That leaves the events accepted in an interval as long as the rekey. A mark in the order cap would close it, but segments store a cap only for capped records.
+- **A rekey's copies** had one rounded time, so that they share entries. A copy that was over a minute late now keeps its own. At first nothing marked which kind a copy is, so times that could be the rounded one counted as imported, which leaked the labels of an interval as long as the rekey. Now only rounded times are whole seconds, and the key records that all of its copies follow that rule. A mark in the order cap was rejected, since segments store a cap only for capped records.
+- **Cost,** in one run each on 3 CPUs, with 500,000 imported and 200,000 late live events: a training set took 5.2 to 7.6 s, against 7.8 to 10.3 s in 0.4.0. The rekey took 13.7 s against 10.2 s, and the training set by the new key 10.3 s against 9.7 s.
 
 ## A new column on old rows
 

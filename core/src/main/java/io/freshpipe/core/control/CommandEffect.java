@@ -206,6 +206,9 @@ record CommandEffect(
                 catalog.nextViewId()),
             timeMillis);
     newCatalog = FieldPropagation.markAddedFields(catalog, newCatalog);
+    if (metadata.featureLevel() >= FeatureLevels.FIFTH) {
+      newCatalog = AddedKeys.markKeys(catalog, newCatalog);
+    }
     newCatalog = LaterTopics.updateCatalog(newCatalog, timeMillis);
     List<ViewVersion> views = new ArrayList<>();
     for (int viewId : applied.viewIds()) {

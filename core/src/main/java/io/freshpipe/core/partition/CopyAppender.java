@@ -161,8 +161,10 @@ final class CopyAppender {
    * erasure covers it, and a late one the time from which training rows have it.
    */
   private long selectLogAppendTime(RecordOrigin origin, boolean isErased, long leadMillis) {
-    if (isErased || isLateLiveEvent(origin)) {
+    if (isErased) {
       return Math.clamp(origin.logAppendTime(), 1, entry.logAppendTime);
+    } else if (needsOwnTime(origin)) {
+      return Math.clamp(CopyTimes.computeLateTime(origin.logAppendTime()), 1, entry.logAppendTime);
     }
     long minOrderCap = origin.isCapped() ? origin.orderCap() : record.getTimeMillis() + 1;
     long time = minOrderCap - leadMillis;
@@ -172,11 +174,13 @@ final class CopyAppender {
         entry.logAppendTime);
   }
 
-  private boolean isLateLiveEvent(RecordOrigin origin) {
+  /** An old event of an initial load counts as imported with the rounded time too. */
+  private boolean needsOwnTime(RecordOrigin origin) {
     StreamSchema stream = eraser.catalog().findStream(record.getStreamId());
     return CopyTimes.isLate(record.getTimeMillis(), origin.logAppendTime())
         && stream != null
-        && !stream.getTopic().isInLoad(origin.logAppendTime());
+        && (origin.logAppendTime() > computeMaxExpiredTime()
+            || !stream.getTopic().isInLoad(origin.logAppendTime()));
   }
 
   private long roundLogAppendTime(RecordOrigin origin) {
@@ -189,6 +193,6 @@ final class CopyAppender {
    * Returns the highest log append time whose resend window has ended, after rounding to seconds.
    */
   private long computeMaxExpiredTime() {
-    return entry.logAppendTime - CopyTimes.ROUNDED_LAG_MILLIS;
+    return CopyTimes.computeRoundedTime(entry.logAppendTime);
   }
 }

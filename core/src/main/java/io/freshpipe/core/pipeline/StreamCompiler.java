@@ -233,7 +233,8 @@ final class StreamCompiler {
       requireNoErasedEvents(value, entity, fieldIndex);
       long nextErasureId = existing == null ? 0 : catalog.getErasures().lastId() + 1;
       keys.add(
-          new KeyBinding(entityId, entity, fieldIndex, addedTime, 0, null, false, nextErasureId));
+          new KeyBinding(
+              entityId, entity, fieldIndex, addedTime, 0, null, false, nextErasureId, false));
       value.requireSize(keys.size(), MAX_KEYS);
     } else if (previous.fieldIndex() != fieldIndex) {
       throw value.createError(

@@ -179,8 +179,7 @@ final class ScanPass {
     if (logAppendTime <= rekeyedTime) {
       StreamSchema.KeyBinding key = stream.findKey(query.entityId());
       if (!CopyTimes.isLate(eventTime, logAppendTime)
-          || (key != null
-              && CopyTimes.mayBeRounded(logAppendTime, key.addedTime(), key.rekeyedTime()))) {
+          || (key != null && CopyTimes.mayBeRounded(logAppendTime, key))) {
         return eventTime;
       }
     }

@@ -39,6 +39,7 @@ import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.SourcePart;
 import io.freshpipe.protocol.message.SourceProgress;
 import io.freshpipe.protocol.message.Stage;
+import io.freshpipe.protocol.record.CopyTimes;
 import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
@@ -887,7 +888,7 @@ class RekeyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 600})
+  @ValueSource(ints = {0, 125, 600})
   void copyOfALateEventIsInNoEarlierTrainingRow(int rekeyDelaySeconds) {
     long arrivalTime = writeEvent(createEvent(1, -300_000)).sourceTime();
     writeEvent(createEvent(2, -2000));
@@ -903,7 +904,7 @@ class RekeyTest {
                 List.of(),
                 startTime - 1000,
                 List.of(2L),
-                arrivalTime - 1,
+                CopyTimes.computeLateTime(arrivalTime) - 1,
                 List.of(3L, 2L)));
   }
 

@@ -394,6 +394,8 @@ public record StreamSchema(
    *     no earlier key. It needs feature level 4
    * @param nextErasureId the id that separates the erasures before the key's addition from the
    *     later ones. It is 0 for a key from before feature level 4, and in a client's catalog
+   * @param roundsToSeconds whether exactly the copies with a rounded log append time have a whole
+   *     second. It is false for a key from before feature level 5, and in a client's catalog
    */
   public record KeyBinding(
       int entityId,
@@ -403,7 +405,8 @@ public record StreamSchema(
       long rekeyedTime,
       @Nullable RekeyProgress progress,
       boolean keepsEmptyValue,
-      long nextErasureId) {
+      long nextErasureId,
+      boolean roundsToSeconds) {
     public KeyBinding(int entityId, String entity, int fieldIndex) {
       this(entityId, entity, fieldIndex, 0, 0, null);
     }
@@ -415,7 +418,7 @@ public record StreamSchema(
         long addedTime,
         long rekeyedTime,
         @Nullable RekeyProgress progress) {
-      this(entityId, entity, fieldIndex, addedTime, rekeyedTime, progress, false, 0);
+      this(entityId, entity, fieldIndex, addedTime, rekeyedTime, progress, false, 0, false);
     }
 
     /** Returns the key as of feature level 4. */
@@ -428,7 +431,21 @@ public record StreamSchema(
           rekeyedTime,
           progress,
           addedTime != 0,
-          nextErasureId);
+          nextErasureId,
+          roundsToSeconds);
+    }
+
+    public KeyBinding withRoundedSeconds() {
+      return new KeyBinding(
+          entityId,
+          entity,
+          fieldIndex,
+          addedTime,
+          rekeyedTime,
+          progress,
+          keepsEmptyValue,
+          nextErasureId,
+          true);
     }
 
     /**
@@ -463,7 +480,8 @@ public record StreamSchema(
           newRekeyedTime,
           newProgress,
           keepsEmptyValue,
-          nextErasureId);
+          nextErasureId,
+          roundsToSeconds);
     }
   }
 
