@@ -71,7 +71,7 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"core", "bench"})
+  @ValueSource(strings = {"core", "server", "bench"})
   void hasNoPackageCycle(String module) {
     // One file for each pair of packages, since the detector lists a cycle for each edge.
     Map<List<String>, Dependency> edges = new HashMap<>();

@@ -6,6 +6,7 @@ import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.server.gateway.NodeGateway;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.Comparator;
 import java.util.Deque;

@@ -6,6 +6,7 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.TableSchema;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.server.gateway.DataGateway;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -41,14 +42,13 @@ public final class ClusterRouting {
 
   /** Returns a stream, or fails with 404 if it is unknown or does not declare {@code source}. */
   static CompletableFuture<StreamSchema> getStream(
-      NodeGateway node, FreshpipeClient client, String name, @Nullable String source) {
+      DataGateway node, FreshpipeClient client, String name, @Nullable String source) {
     return getTable(
             client,
             table ->
                 findProblem(table.catalog(), name, source) == null
-                    && !node.getCatalog()
-                        .isStreamDropped(
-                            Objects.requireNonNull(table.catalog().findStream(name)).id()))
+                    && !node.isStreamDropped(
+                        Objects.requireNonNull(table.catalog().findStream(name)).id()))
         .thenApply(
             table -> {
               String problem = findProblem(table.catalog(), name, source);
@@ -61,12 +61,12 @@ public final class ClusterRouting {
 
   /** Returns a table's stream, or fails with 404. */
   static CompletableFuture<StreamSchema> getTableSchema(
-      NodeGateway node, FreshpipeClient client, String name) {
+      DataGateway node, FreshpipeClient client, String name) {
     return getTable(
             client,
             routing -> {
               StreamSchema table = routing.catalog().findTable(name);
-              return table != null && !node.getCatalog().isStreamDropped(table.id());
+              return table != null && !node.isStreamDropped(table.id());
             })
         .thenApply(
             routing -> {

@@ -21,6 +21,9 @@ import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.message.ReadArguments;
+import io.freshpipe.server.gateway.DataGateway;
+import io.freshpipe.server.gateway.GatewayClients;
+import io.freshpipe.server.gateway.RequestMemory;
 import io.freshpipe.server.security.Role;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -65,7 +68,7 @@ final class ContextRoutes {
   /** The same with the buffers of its JSON. */
   private static final long HEAP_BYTES_PER_BYTE = 6;
 
-  private final NodeGateway node;
+  private final DataGateway node;
   private final GatewayClients clients;
   private final RequestMetrics metrics;
   private final Executor workers;
@@ -75,7 +78,7 @@ final class ContextRoutes {
   private final Semaphore keyPermits = new Semaphore(HttpLimits.MAX_PENDING_READ_KEYS);
 
   ContextRoutes(
-      NodeGateway node,
+      DataGateway node,
       GatewayClients clients,
       RequestMetrics metrics,
       Executor workers,

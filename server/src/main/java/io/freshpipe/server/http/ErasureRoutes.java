@@ -10,6 +10,7 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.ErasureProgress;
 import io.freshpipe.protocol.catalog.Erasures;
+import io.freshpipe.server.gateway.NodeGateway;
 import io.freshpipe.server.objects.BackupService;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;

@@ -21,6 +21,7 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.server.config.KafkaClusterConfig;
 import io.freshpipe.server.config.NodeConfig;
+import io.freshpipe.server.gateway.NodeGateway;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Map;

@@ -10,6 +10,10 @@ import io.freshpipe.client.WriteStatus;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.PartitionedWatermark;
+import io.freshpipe.server.gateway.DataGateway;
+import io.freshpipe.server.gateway.EventHeap;
+import io.freshpipe.server.gateway.GatewayClients;
+import io.freshpipe.server.gateway.RequestMemory;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
@@ -28,7 +32,7 @@ import tools.jackson.core.JsonGenerator;
 final class EventRoutes {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
 
-  private final NodeGateway node;
+  private final DataGateway node;
   private final GatewayClients clients;
   private final RequestMetrics metrics;
   private final RequestMemory memory;
@@ -36,7 +40,7 @@ final class EventRoutes {
   private final WriteAdmission admission = new WriteAdmission(WRITE_TIMEOUT);
 
   EventRoutes(
-      NodeGateway node, GatewayClients clients, RequestMetrics metrics, RequestMemory memory) {
+      DataGateway node, GatewayClients clients, RequestMetrics metrics, RequestMemory memory) {
     this.memory = memory;
     this.node = node;
     this.clients = clients;

@@ -2,6 +2,7 @@ package io.freshpipe.server.http;
 
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.protocol.message.Stage;
+import io.freshpipe.server.gateway.NodeGateway;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

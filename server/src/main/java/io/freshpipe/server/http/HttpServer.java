@@ -2,6 +2,9 @@ package io.freshpipe.server.http;
 
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.server.gateway.GatewayClients;
+import io.freshpipe.server.gateway.NodeGateway;
+import io.freshpipe.server.gateway.RequestMemory;
 import io.freshpipe.server.objects.BackupService;
 import io.freshpipe.server.security.NodeSecurity;
 import io.netty.util.concurrent.DefaultThreadFactory;

@@ -5,6 +5,7 @@ import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.server.gateway.NodeGateway;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;

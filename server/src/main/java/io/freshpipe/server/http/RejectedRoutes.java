@@ -12,6 +12,8 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.rejected.RejectedPage;
 import io.freshpipe.protocol.rejected.RejectedQuery;
+import io.freshpipe.server.gateway.NodeGateway;
+import io.freshpipe.server.gateway.RequestMemory;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;

@@ -5,6 +5,7 @@ import io.freshpipe.client.HistoryScan;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.server.gateway.RequestMemory;
 import io.freshpipe.server.scan.VersionComparison;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.Collections;

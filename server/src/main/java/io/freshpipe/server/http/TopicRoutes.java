@@ -13,6 +13,7 @@ import io.freshpipe.protocol.catalog.LaterChanges;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamTopic;
 import io.freshpipe.server.config.KafkaClusterConfig;
+import io.freshpipe.server.gateway.NodeGateway;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.freshpipe.server.http;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.control.BlockedProducer;
+import io.freshpipe.server.gateway.DataGateway;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class WriteFailures {
   private static final int MAX_RESENT_BODY_COUNT = 1024;
 
-  private final NodeGateway node;
+  private final DataGateway node;
   private final Map<Producer, Period> periods = new ConcurrentHashMap<>();
 
   /**
@@ -23,7 +24,7 @@ final class WriteFailures {
   /** Consecutive failures, with no acknowledged request between them. */
   private record Period(long startNanos, long endNanos, boolean isRepeated) {}
 
-  WriteFailures(NodeGateway node) {
+  WriteFailures(DataGateway node) {
     this.node = node;
   }
 

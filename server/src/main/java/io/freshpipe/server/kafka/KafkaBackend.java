@@ -10,7 +10,7 @@ import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.server.format.ValueDecoder;
-import io.freshpipe.server.http.RequestMemory;
+import io.freshpipe.server.gateway.RequestMemory;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;

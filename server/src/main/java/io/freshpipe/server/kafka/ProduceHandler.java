@@ -9,7 +9,7 @@ import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.server.format.SchemaPendingException;
-import io.freshpipe.server.http.RequestMemory;
+import io.freshpipe.server.gateway.RequestMemory;
 import io.freshpipe.server.security.Principal;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package io.freshpipe.server.kafka;
 
 import io.freshpipe.protocol.ByteWriter;
-import io.freshpipe.server.http.RequestMemory;
+import io.freshpipe.server.gateway.RequestMemory;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;

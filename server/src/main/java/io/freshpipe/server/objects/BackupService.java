@@ -26,7 +26,7 @@ import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.Response;
-import io.freshpipe.server.http.NodeGateway;
+import io.freshpipe.server.gateway.NodeGateway;
 import io.freshpipe.server.process.FatalErrors;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;

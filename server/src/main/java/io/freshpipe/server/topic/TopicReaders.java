@@ -11,7 +11,7 @@ import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.SourcePart;
 import io.freshpipe.server.config.KafkaClusterConfig;
-import io.freshpipe.server.http.NodeGateway;
+import io.freshpipe.server.gateway.NodeGateway;
 import io.freshpipe.server.kafka.KafkaBackend;
 import java.util.HashMap;
 import java.util.List;

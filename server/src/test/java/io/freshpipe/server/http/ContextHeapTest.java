@@ -17,6 +17,8 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.record.ValueTag;
+import io.freshpipe.server.gateway.GatewayClients;
+import io.freshpipe.server.gateway.RequestMemory;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.time.Duration;

@@ -21,6 +21,7 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.server.config.KafkaClusterConfig;
+import io.freshpipe.server.gateway.NodeGateway;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -6,6 +6,7 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.protocol.message.Stage;
+import io.freshpipe.server.gateway.GatewayClients;
 import io.freshpipe.server.http.RawConnection.Reply;
 import io.freshpipe.server.security.NodeSecurity;
 import java.io.IOException;

@@ -22,7 +22,7 @@ import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.rejected.RejectedFormat;
 import io.freshpipe.server.format.ValueDecoder;
-import io.freshpipe.server.http.RequestMemory;
+import io.freshpipe.server.gateway.RequestMemory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

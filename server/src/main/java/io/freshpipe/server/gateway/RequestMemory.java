@@ -1,4 +1,4 @@
-package io.freshpipe.server.http;
+package io.freshpipe.server.gateway;
 
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
@@ -165,7 +165,7 @@ public final class RequestMemory {
   }
 
   /** Like the other overload, but waits for at most {@code timeout}. */
-  <T> CompletableFuture<T> runRequest(
+  public <T> CompletableFuture<T> runRequest(
       long estimatedBytes,
       Duration timeout,
       Executor executor,
@@ -205,7 +205,7 @@ public final class RequestMemory {
     return System.nanoTime() + Math.min(maxWait.toNanos(), timeout.toNanos());
   }
 
-  HeapBudget getBudget() {
+  public HeapBudget getBudget() {
     return budget;
   }
 

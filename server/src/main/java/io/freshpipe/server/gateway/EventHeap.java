@@ -1,4 +1,4 @@
-package io.freshpipe.server.http;
+package io.freshpipe.server.gateway;
 
 import io.freshpipe.client.EncodedEvent;
 

@@ -1,4 +1,4 @@
-package io.freshpipe.server.http;
+package io.freshpipe.server.gateway;
 
 import io.freshpipe.client.FreshpipeClient;
 import io.netty.channel.EventLoop;
@@ -9,7 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The event loops of a node's HTTP connections. Each has a client of its own. */
+/** The event loops of a process's HTTP connections. Each has a client of its own. */
 public record GatewayClients(EventLoopGroup eventLoops, List<FreshpipeClient> clients) {
   public static GatewayClients create(
       EventLoopGroup eventLoops, Function<EventLoop, FreshpipeClient> clientFactory) {
@@ -18,7 +18,7 @@ public record GatewayClients(EventLoopGroup eventLoops, List<FreshpipeClient> cl
     return new GatewayClients(eventLoops, List.copyOf(clients));
   }
 
-  static GatewayClients of(FreshpipeClient client) {
+  public static GatewayClients of(FreshpipeClient client) {
     return new GatewayClients(client.getEventLoop(), List.of(client));
   }
 
@@ -28,7 +28,7 @@ public record GatewayClients(EventLoopGroup eventLoops, List<FreshpipeClient> cl
   }
 
   /** Returns the calling event loop's client, or any client on another thread. */
-  FreshpipeClient selectClient() {
+  public FreshpipeClient selectClient() {
     for (FreshpipeClient client : clients) {
       if (client.getEventLoop().inEventLoop()) {
         return client;
@@ -41,13 +41,13 @@ public record GatewayClients(EventLoopGroup eventLoops, List<FreshpipeClient> cl
    * Returns one client for all decisions of {@code clientId}, so that the logs of their keys have
    * them in the same order.
    */
-  FreshpipeClient selectDecisionClient(@Nullable String clientId) {
+  public FreshpipeClient selectDecisionClient(@Nullable String clientId) {
     return clientId == null
         ? selectClient()
         : clients.get(Math.floorMod(clientId.hashCode(), clients.size()));
   }
 
-  void setMaxPendingAnswerBytes(long totalBytes) {
+  public void setMaxPendingAnswerBytes(long totalBytes) {
     clients.forEach(client -> client.setMaxPendingAnswerBytes(totalBytes / clients.size()));
   }
 }

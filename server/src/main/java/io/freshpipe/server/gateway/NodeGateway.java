@@ -1,10 +1,8 @@
-package io.freshpipe.server.http;
+package io.freshpipe.server.gateway;
 
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
-import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterStatus;
-import io.freshpipe.core.control.ReadCounts;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Fault;
@@ -14,7 +12,6 @@ import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.server.config.KafkaClusterConfig;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +23,7 @@ import java.util.function.IntPredicate;
  * What the HTTP API needs from its node, apart from events and reads. Every method is thread-safe
  * and does not block.
  */
-public interface NodeGateway {
+public interface NodeGateway extends DataGateway {
   default HeapBudget getHeapBudget() {
     return new HeapBudget(Runtime.getRuntime().maxMemory());
   }
@@ -54,23 +51,15 @@ public interface NodeGateway {
 
   CompletableFuture<List<SourceWatermarks.Status>> listSources();
 
-  /** Returns the highest watermark that a declared source has reported, if the node knows one. */
-  CompletableFuture<Optional<PartitionedWatermark<Long>>> findSourceWatermark(
-      int streamId, String source);
-
-  /** Shows a producer in the status and the metrics for a few seconds. */
-  void recordBlockedProducer(BlockedProducer producer);
-
-  /** Removes a blocked producer from the status. */
-  void recordResumedProducer(BlockedProducer.Protocol protocol, String name, String stream);
-
-  /** Counts the results of a request for the status. */
-  void recordReads(ReadCounts counts);
-
   /**
    * Returns the node's catalog, which can be newer than its client's, and has the streams' options.
    */
   Catalog getCatalog();
+
+  @Override
+  default boolean isStreamDropped(int streamId) {
+    return getCatalog().isStreamDropped(streamId);
+  }
 
   /**
    * Returns whether a restore has later changes for {@code streamName}, including those of a cold
