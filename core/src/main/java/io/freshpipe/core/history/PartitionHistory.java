@@ -163,7 +163,14 @@ public final class PartitionHistory {
                 onFailure));
   }
 
-  /** Drives repair, retention, merging and scrubbing. Call it about every 100 ms. */
+  /**
+   * Returns whether a rewrite has ended, so that {@link #onTick} may start the next one at once.
+   */
+  public boolean hasFinishedRewrite() {
+    return maintenance.hasFinishedRewrite();
+  }
+
+  /** Drives repair, retention, merging and scrubbing. Call it every 100 to 500 ms. */
   public void onTick(HistoryContext context) {
     sealedOffset = context.sealedOffset();
     segments.setTimeMillis(context.logTimeMillis());

@@ -94,6 +94,10 @@ final class SegmentMaintenance {
     uploadsRewrites = uploads;
   }
 
+  boolean hasFinishedRewrite() {
+    return nextPlanningNanos == 0;
+  }
+
   boolean isDeleting() {
     return deleting;
   }

@@ -23,6 +23,11 @@ public record LogTuning(
     this(sealBytes, sealAgeNanos, minCopiedRecords, 1 << 20);
   }
 
+  /** Returns how often a complete replica maintains its history and ids: by default, 0.4 s. */
+  long getMaintenanceNanos() {
+    return sealAgeNanos / 150;
+  }
+
   /** Returns the fewest offsets of a segment that followers copy from their leader. */
   long getMinSharedRecords() {
     return sealBytes / 1024;

@@ -18,6 +18,7 @@ import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.core.split.SplitPoint;
+import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.ErasureProgress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -85,6 +86,8 @@ public final class PartitionLog implements RaftListener {
   private boolean hasColdRows;
   private long sampledProcessedIndex;
 
+  private long maintenanceDeadlineNanos = Long.MIN_VALUE;
+  private long maintainedVersion;
   private long accountedTailBytes;
   private long accountedIdBytes;
 
@@ -322,7 +325,11 @@ public final class PartitionLog implements RaftListener {
 
   @Override
   public void onSegmentOffer(int peerId, byte[] payload) {
-    history.getSharing().addOffer(peerId, SegmentOffer.decode(payload));
+    try {
+      history.getSharing().addOffer(peerId, SegmentOffer.decode(payload));
+    } catch (MalformedDataException _) {
+      // As after a lost offer, the replica encodes the records itself.
+    }
   }
 
   public void onTick(long nowNanos) {
@@ -340,15 +347,18 @@ public final class PartitionLog implements RaftListener {
     isServing = downstream.isServing();
     hasColdRows = downstream.hasColdRows();
     sampledProcessedIndex = downstream.getProcessedIndex();
-    updateHistoryContext();
+    boolean isMaintenanceDue = checkMaintenanceDue(nowNanos);
+    if (isMaintenanceDue) {
+      updateHistoryContext();
+    }
     purger.runHousekeeping(nowNanos);
     erasedIds.runHousekeeping(nowNanos);
     if (storeMaintenance != null) {
       storeMaintenance.runHousekeeping(nowNanos);
     }
-    if (recentIds.isLoaded()) {
+    if (recentIds.isLoaded() && isMaintenanceDue) {
       recentIds.evictIds(writes.getLookups().computeEvictionLimit(), nowNanos);
-    } else if (offeredSnapshot == null && isIdLoadDue()) {
+    } else if (!recentIds.isLoaded() && offeredSnapshot == null && isIdLoadDue()) {
       recentIds.loadIfCovered();
     }
     // The table is loaded from history and the unsealed entries, so no entry may move between them.
@@ -358,6 +368,26 @@ public final class PartitionLog implements RaftListener {
     }
     recentEntries.discardExpired(nowNanos, host.getLimits().canKeepCompactedEntries());
     accountMemory(getTailBytes() + recentEntries.getCompactedBytes(), recentIds.getMemoryBytes());
+  }
+
+  /**
+   * Returns whether to visit history and the ids. A visit misses the CPU's cache many times, and
+   * finds little to do in a complete replica under unchanged metadata.
+   */
+  private boolean checkMaintenanceDue(long nowNanos) {
+    boolean isDue =
+        nowNanos >= maintenanceDeadlineNanos
+            || maintainedVersion != host.getMetadataVersion()
+            || !isHistoryComplete
+            || !recentIds.isLoaded()
+            || offeredSnapshot != null
+            || history.hasFinishedRewrite()
+            || host.getLimits().isIdSweepUrgent();
+    if (isDue) {
+      maintenanceDeadlineNanos = nowNanos + host.getLimits().getTuning().getMaintenanceNanos();
+      maintainedVersion = host.getMetadataVersion();
+    }
+    return isDue;
   }
 
   /** Stops the replica, and deletes its log and files. */

@@ -83,8 +83,14 @@ final class WriteAppender {
     if (ids != null) {
       Deduplicator.prefetchIds(writes.getWrites(), ids);
     }
-    WriteGuard.Refusal refusal = guard.findRefusal();
+    WriteGuard.Refusal refusal = null;
+    long checkedOffset = -1;
     while (!writes.isEmpty()) {
+      // Within one step, only an append can exceed a limit.
+      if (checkedOffset != log.getLastOffset()) {
+        checkedOffset = log.getLastOffset();
+        refusal = guard.findRefusal();
+      }
       PendingWrite write = writes.removeFirst();
       if (guard.checkWritable(write, refusal) && isLookupComplete.test(write)) {
         addRecords(write, entry);
