@@ -254,7 +254,10 @@ final class PositionFinder {
   }
 
   private boolean failIfShed(WaitingRead read, long nowNanos) {
-    boolean isShed = !context.getReadAdmission().tryAdmitPosition(read.request(), nowNanos);
+    boolean isShed =
+        !context
+            .getReadAdmission()
+            .tryAdmitPosition(read.request(), context.getLoadPercent(), nowNanos);
     if (isShed) {
       fail(read, ErrorCode.THROTTLED, ReadAdmission.SHED_MESSAGE);
     }

@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>A decision with {@code write} waits in the event loop's queue several times. So the longer the
  * writes wait there, the fewer {@linkplain Read#rank ranks} get their positions, and every shard
  * sheds the same decisions first. A short stall sheds nothing, since its queue drains in time: the
- * overload must have lasted for half of the read's timeout.
+ * loop must be saturated, and the overload must have lasted for half of the read's timeout.
  */
 final class ReadAdmission {
   static final String EXPIRED_MESSAGE = "the read's timeout passed in the node's queue";
@@ -24,16 +24,33 @@ final class ReadAdmission {
   /** From this queue delay on, no rank is admitted. */
   private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
-  /** Shedding empties the queue, so an overload ends only after this time without any. */
-  private static final long OVERLOAD_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  /**
+   * A loop takes its queue in batches, so one write's delay says more of its arrival than of the
+   * load.
+   */
+  private static final double SMOOTHING_NANOS = 30e6;
+
+  /**
+   * Shedding empties the queue, here and in the clients, so an overload ends only after this time
+   * without any.
+   */
+  private static final long OVERLOAD_HOLD_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A loop with less load has time to drain its queue, unless that stands for the time below. */
+  private static final int SATURATED_LOAD_PERCENT = 85;
+
+  /** The load is a mean of half a second, so it shows a sudden overload later than this. */
+  private static final long MAX_STANDING_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** The client's default, for a read that names none. */
   private static final int DEFAULT_TIMEOUT_MILLIS = 1000;
 
   private final AtomicLong throttledCount = new AtomicLong();
   private final ReadCounter counter = new ReadCounter();
+  private double meanDelayNanos;
   private long delayNanos;
   private long sampledNanos;
+  private long standingStartNanos;
   private long overloadStartNanos;
   private long holdEndNanos = Long.MIN_VALUE;
 
@@ -70,21 +87,27 @@ final class ReadAdmission {
   void recordQueueDelay(long newDelayNanos, long nowNanos) {
     boolean isQueueStanding =
         delayNanos > MIN_DELAY_NANOS && nowNanos - newDelayNanos - sampledNanos < MAX_DELAY_NANOS;
-    if (!isQueueStanding && nowNanos >= holdEndNanos) {
-      overloadStartNanos = nowNanos - newDelayNanos;
+    if (!isQueueStanding) {
+      standingStartNanos = nowNanos;
+      overloadStartNanos = nowNanos < holdEndNanos ? overloadStartNanos : nowNanos - newDelayNanos;
     }
+    long arrivalGapNanos = Math.max(0, nowNanos - newDelayNanos - (sampledNanos - delayNanos));
+    meanDelayNanos -=
+        (newDelayNanos - meanDelayNanos) * Math.expm1(-arrivalGapNanos / SMOOTHING_NANOS);
     delayNanos = newDelayNanos;
     sampledNanos = nowNanos;
   }
 
   /** Returns whether to look for the position of {@code read}. */
-  boolean tryAdmitPosition(Read read, long nowNanos) {
+  boolean tryAdmitPosition(Read read, int loadPercent, long nowNanos) {
     int rank = Math.min(read.rank(), Read.RANK_COUNT - 1);
     long maxDelayNanos =
         MAX_DELAY_NANOS - (MAX_DELAY_NANOS - MIN_DELAY_NANOS) * rank / (Read.RANK_COUNT - 1);
     int timeoutMillis =
         read.timeoutMillis() == Read.NO_TIMEOUT ? DEFAULT_TIMEOUT_MILLIS : read.timeoutMillis();
-    if (delayNanos - (nowNanos - sampledNanos) <= maxDelayNanos
+    if (meanDelayNanos - (nowNanos - sampledNanos) <= maxDelayNanos
+        || (loadPercent < SATURATED_LOAD_PERCENT
+            && nowNanos - standingStartNanos < MAX_STANDING_NANOS)
         || nowNanos - overloadStartNanos < TimeUnit.MILLISECONDS.toNanos(timeoutMillis) / 2) {
       return true;
     }

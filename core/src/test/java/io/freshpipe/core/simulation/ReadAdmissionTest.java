@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -76,7 +77,12 @@ class ReadAdmissionTest {
             NodeInspector.findGroup(nodes.cluster.findProcess(1).getNode(), 0).getLeaderId());
     metadataVersion =
         ((Response.Context) nodes.sendRequest(1, createRead(null, 0, 1000))).metadataVersion();
+    // The leader would hand over its partition to a peer with spare capacity.
+    nodes
+        .listNodesExcept(List.of(leader.getNodeId()))
+        .forEach(id -> nodes.cluster.findProcess(id).getClock().setLoopLoad(1));
     leader.getClock().setQuota(quota);
+    leader.getClock().setStepAwakeNanos(CpuQuota.LOOP_STEP_NANOS);
   }
 
   @AfterEach
@@ -115,12 +121,15 @@ class ReadAdmissionTest {
     assertThat(answerCounts[0]).isGreaterThan(3 * answerCounts[1] / 2);
   }
 
-  @Test
-  void shortStallShedsNoDecisionThatCanWait() {
+  @ParameterizedTest
+  @CsvSource({"1000, 100, 1", "150, 80, 0"})
+  void shortStallShedsNoDecisionThatCanWait(int timeoutMillis, int stallMillis, double addedLoad) {
+    leader.getClock().setLoopLoad(addedLoad);
+    nodes.timeline.runFor(2 * SECOND);
     leader.pause();
-    nodes.timeline.schedule(100 * MILLISECOND, leader::resume);
+    nodes.timeline.schedule(stallMillis * MILLISECOND, leader::resume);
 
-    List<Outcome> outcomes = sendDecisions(CAPACITY / 2, 1000, 1000);
+    List<Outcome> outcomes = sendDecisions(CAPACITY / 2, 1000, timeoutMillis);
     nodes.timeline.runFor(SECOND);
 
     assertThat(outcomes).allMatch(Outcome::isAnswered);
@@ -176,7 +185,9 @@ class ReadAdmissionTest {
             outcome.response = response;
             outcome.latencyNanos = nodes.timeline.getNowNanos() - sentNanos;
             // The end of the loop's step throttles the process.
-            var _ = quota.chargeCpuTime(outcome.isAnswered() ? ANSWER_NANOS : 0);
+            long costNanos = outcome.isAnswered() ? ANSWER_NANOS : 0;
+            var _ = quota.chargeCpuTime(costNanos);
+            leader.getClock().addAwakeNanos(costNanos);
           }
         });
     return outcome;

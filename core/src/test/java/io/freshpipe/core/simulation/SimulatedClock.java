@@ -81,6 +81,10 @@ final class SimulatedClock implements NodeClock {
     stepAwakeNanos = nanos;
   }
 
+  void addAwakeNanos(long nanos) {
+    awakeNanos += nanos;
+  }
+
   void countLoopStep() {
     awakeNanos += stepAwakeNanos;
   }
