@@ -119,6 +119,11 @@ final class NodeQueues {
                   APPEND_ROUND_EXPIRY_COUNT * (long) round.intervalNanos());
     }
 
+    /** Returns how long a batch may wait for its round, and then for its commit. */
+    long computePacingDelayNanos() {
+      return hasAppendRounds() ? appendIntervalNanos * 3 / 2 : 0;
+    }
+
     private boolean hasAppendRounds() {
       // A backlog must not wait for a round each time that it has filled the window.
       return !hasFilledWindow && context.scheduler().getNow() < appendRoundExpiresAt;

@@ -618,17 +618,21 @@ final class PartitionWriter {
   private void queueFor(int nodeId) {
     setLeader(nodeId);
     backoffTimer.cancel();
+    long pacingDelayNanos = 0;
     if (batch == null || !batch.pendingNodes.contains(nodeId)) {
       // A resend bypasses the relay, which may be what has failed.
       int hopId = batch == null ? router.selectFirstHop(nodeId) : nodeId;
-      router.getNodeQueues().getQueue(hopId).addWriter(this);
+      NodeQueue queue = router.getNodeQueues().getQueue(hopId);
+      queue.addWriter(this);
+      pacingDelayNanos = queue.computePacingDelayNanos();
     }
     if (route.forwarderId != NodeAddress.NO_NODE) {
       Endpoint leader = context.pool().getEndpoint(nodeId, profile.isBackfill());
       forwardingTimer.scheduleAfter(
           Math.max(0, RECONNECT_WAIT_NANOS - leader.getUnansweredNanos()));
     }
-    scheduleProbe(router.usesRelays() ? 5 : 2);
+    scheduleProbe(
+        (router.usesRelays() ? 5 : 2) + (int) (pacingDelayNanos / profile.probeInterval()));
   }
 
   private void setLeader(int nodeId) {

@@ -63,7 +63,8 @@ final class WriteForwarder {
           written.logAppendTime(),
           written.duplicates(),
           written.duplicateDetails(),
-          written.deferred());
+          written.deferred(),
+          written.appendRound());
     }
     return response instanceof Response.Failure failure
         ? new Response.Failure(

@@ -20,6 +20,7 @@ import io.freshpipe.protocol.message.WireCodec;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.ValueTag;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -111,11 +112,15 @@ final class FakeCluster implements ClientTransport {
   }
 
   FakeCluster(int preferredNodeId, String zone, Consumer<Node> nodeSetup) {
+    this(preferredNodeId, zone, RoutingConfig.DEFAULT_MAX_LINGER, nodeSetup);
+  }
+
+  FakeCluster(int preferredNodeId, String zone, Duration maxLinger, Consumer<Node> nodeSetup) {
     nodes.forEach(nodeSetup);
     RoutingConfig config =
         new RoutingConfig(
             List.of("host-1:1", "host-2:1"),
-            RoutingConfig.DEFAULT_MAX_LINGER,
+            maxLinger,
             preferredNodeId,
             zone,
             blockedNodes::contains);

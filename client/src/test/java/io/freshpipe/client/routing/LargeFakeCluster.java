@@ -5,6 +5,7 @@ import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import io.freshpipe.client.Fixtures;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.message.AppendRound;
 import io.freshpipe.protocol.message.ClockBaselines;
 import io.freshpipe.protocol.message.ClockReading;
 import io.freshpipe.protocol.message.ColdRanks;
@@ -47,6 +48,10 @@ final class LargeFakeCluster {
   long writeCostNanos;
   // The records that leaders have appended.
   final List<byte[]> writtenBatches = new ArrayList<>();
+  // If positive, leaders flush three times in this interval, and commit in their second flush.
+  int pacingIntervalNanos;
+  int probeCount;
+  int relayedFrameCount;
   int silentNodeId = NodeAddress.NO_NODE;
   // Whether the first node that relays a write reaches no leader.
   boolean cutsOffFirstRelay;
@@ -143,10 +148,12 @@ final class LargeFakeCluster {
 
     void serveFrame(byte[] payload, long queuedNanos) {
       boolean hasWrite = false;
+      boolean isRelayed = false;
       for (ByteReader reader = new ByteReader(payload); reader.hasRemaining(); ) {
         Request request = WireCodec.readRequest(reader);
         if (request instanceof Request.Write write) {
           hasWrite = true;
+          isRelayed |= write.targetNodeId() != NodeAddress.NO_NODE;
           serveWrite(write);
         } else if (request instanceof Request.Read read && read.isBeforeEvent()) {
           addResponse(servePosition(nodeId, read, queuedNanos));
@@ -154,6 +161,7 @@ final class LargeFakeCluster {
           addResponse(createResponse(nodeId, request));
         }
       }
+      relayedFrameCount += isRelayed ? 1 : 0;
       writeFrameCounts[nodeId] += hasWrite && !client.equals(forwardersByNode.get(nodeId)) ? 1 : 0;
     }
 
@@ -170,10 +178,26 @@ final class LargeFakeCluster {
       } else if (leaderId == nodeId) {
         writtenBatches.add(write.records());
         long offset = now;
+        long flushNanos = pacingIntervalNanos / 3;
+        AppendRound round =
+            flushNanos == 0
+                ? null
+                : new AppendRound(
+                    pacingIntervalNanos
+                        - Math.floorMod(now + nodeId * flushNanos, pacingIntervalNanos),
+                    pacingIntervalNanos);
         scheduleTask(
-            COMMIT_NANOS,
+            COMMIT_NANOS + (round == null ? 0 : 2 * flushNanos - now % flushNanos),
             () ->
-                addResponse(new Response.Written(id, offset, Fixtures.CLUSTER_TIME, new BitSet())));
+                addResponse(
+                    new Response.Written(
+                        id,
+                        offset,
+                        Fixtures.CLUSTER_TIME,
+                        new BitSet(),
+                        List.of(),
+                        new BitSet(),
+                        round)));
       } else {
         addResponse(new Response.Failure(id, ErrorCode.REDIRECTED, leaderId, 1, ""));
       }
@@ -278,6 +302,7 @@ final class LargeFakeCluster {
           Fixtures.CLUSTER_TIME + now / MILLISECOND,
           routing.knownMetadataVersion() < 1 ? table : null);
     } else if (request instanceof Request.Inspect inspect) {
+      probeCount++;
       return new Response.ReplicaStatus(id, getLeaderId(inspect.partition()), 1, null, List.of());
     } else if (request instanceof Request.ReadClock) {
       clockRequestCounts[nodeId]++;

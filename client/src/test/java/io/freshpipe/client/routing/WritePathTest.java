@@ -28,7 +28,7 @@ class WritePathTest {
   private static final int CARD_PARTITION =
       Partitioner.computePartition(1, "c-1".getBytes(StandardCharsets.UTF_8), 6);
 
-  private final FakeCluster cluster = new FakeCluster();
+  private FakeCluster cluster = new FakeCluster();
 
   private EncodedEvent encode(String eventId, Object... overrides) {
     return cluster.core.getEncoder().encode("payments", createEvent(eventId, overrides));
@@ -155,6 +155,25 @@ class WritePathTest {
     // An interval, the margin, the node's delay and a round trip.
     assertThat(latencies.getMax()).isLessThan(18 * MILLISECOND);
     assertThat(cluster.core.getMetrics(0).sentFrameCount() - frameCount).isBetween(10L, 11L);
+  }
+
+  @Test
+  void aWriteLeavesWithinMaxLingerWhateverTheRounds() {
+    cluster = new FakeCluster(1, null, Duration.ofMillis(10), node -> {});
+    cluster.appendIntervalNanos = 96_000_000;
+
+    for (int i = 0; i < 30; i++) {
+      write(200, encode("first" + i));
+      cluster.runFor(i);
+      int sentCount = cluster.writes.size();
+      List<WriteResult> results = new ArrayList<>();
+      cluster.core.write(List.of(encode("second" + i)), WriteOptions.DEFAULT, results::addAll);
+      cluster.runFor(11);
+
+      assertThat(cluster.writes).hasSizeGreaterThan(sentCount);
+      cluster.runFor(96);
+      assertThat(results).hasSize(1);
+    }
   }
 
   @Test

@@ -33,6 +33,17 @@ class WriteRelayTest {
   }
 
   @Test
+  void producersFollowTheRoundsOfBusyLeadersThroughTheirRelays() {
+    cluster.pacingIntervalNanos = 96_000_000;
+
+    List<Long> latencies = writeForASecond(20, 3000);
+
+    assertThat(Collections.max(latencies)).isLessThan(350 * MILLISECOND);
+    assertThat(cluster.probeCount).isZero();
+    assertThat(cluster.relayedFrameCount / 20).isLessThan(20);
+  }
+
+  @Test
   void silentRelayDelaysAWriteByUnderHalfASecond() {
     cluster.silentNodeId = 1;
 
