@@ -23,12 +23,13 @@ final class ConnectionPool {
   private final Scheduler.Timer livenessTimer;
   private final Map<String, Endpoint> liveEndpoints = new LinkedHashMap<>();
   private final Map<String, Endpoint> backfillEndpoints = new LinkedHashMap<>();
-  private final Map<Integer, Endpoint> liveEndpointsByNode = new HashMap<>();
+  
   private final Map<Long, Endpoint> endpointsByConnection = new HashMap<>();
   private final Map<Integer, String> addressesByNode = new HashMap<>();
   private final Map<String, Integer> nodesByAddress = new HashMap<>();
   private final Queue<Endpoint> unflushedEndpoints = new ArrayDeque<>();
-  private long nextConnectionId = 1;
+  private NodeTable<Endpoint> liveEndpointsByNode = new NodeTable<>(this::findLiveEndpoint);
+ private long nextConnectionId = 1;
 
   ConnectionPool(
       Scheduler scheduler,
@@ -45,7 +46,7 @@ final class ConnectionPool {
 
   /** Adds or replaces addresses. A removed node keeps its address, for requests under way. */
   void updateNodes(List<NodeAddress> nodes) {
-    liveEndpointsByNode.clear();
+    liveEndpointsByNode = new NodeTable<>(this::findLiveEndpoint);
     for (NodeAddress node : nodes) {
       addressesByNode.put(node.id(), node.clientAddress());
       nodesByAddress.put(node.clientAddress(), node.id());
@@ -57,12 +58,11 @@ final class ConnectionPool {
   }
 
   Endpoint getEndpoint(int nodeId) {
-    Endpoint endpoint = liveEndpointsByNode.get(nodeId);
-    if (endpoint == null) {
-      endpoint = getEndpoint(Objects.requireNonNull(addressesByNode.get(nodeId)), false);
-      liveEndpointsByNode.put(nodeId, endpoint);
-    }
-    return endpoint;
+    return liveEndpointsByNode.get(nodeId);
+  }
+
+  private Endpoint findLiveEndpoint(int nodeId) {
+    return getEndpoint(Objects.requireNonNull(addressesByNode.get(nodeId)), false);
   }
 
   Endpoint getEndpoint(int nodeId, boolean isBackfill) {

@@ -20,7 +20,7 @@ import io.freshpipe.protocol.message.RoutingTable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
+
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -459,17 +459,14 @@ final class Decision {
 
   /** Sends each due read to the healthy replica that the most keys share, to save messages. */
   private void sendDueAttempts(List<PendingRead> unsettledReads, long now) {
-    Map<PendingRead, List<Integer>> candidatesByRead = new LinkedHashMap<>();
-    Map<Integer, Integer> keyCountByNode = new HashMap<>();
+    List<List<Integer>> candidatesByRead = new ArrayList<>(unsettledReads.size());
+    boolean hasCandidate = false;
     for (PendingRead read : unsettledReads) {
-      List<Integer> candidates =
-          now >= read.getNextAttemptAt() ? read.selectCandidates(now) : List.of();
-      if (!candidates.isEmpty()) {
-        candidatesByRead.put(read, candidates);
-        candidates.forEach(nodeId -> keyCountByNode.merge(nodeId, 1, Integer::sum));
-      }
+      List<Integer> candidates = now >= read.getNextAttemptAt() ? read.selectCandidates(now) : List.of();
+      candidatesByRead.add(candidates);
+      hasCandidate |= !candidates.isEmpty();
     }
-    if (candidatesByRead.isEmpty()) {
+    if (!hasCandidate) {
       return;
     }
     ClockReadings readings =
@@ -478,10 +475,15 @@ final class Decision {
             : new ClockReadings(
                 context, now, selector.getHedgeDelay(false), options.maxStaleness().toNanos());
     lastReadings = readings;
-    Comparator<Integer> order = selector.createOrder(keyCountByNode, readings, now);
-    candidatesByRead.forEach(
-        (read, candidates) ->
-            read.sendAttempt(Collections.min(candidates, order), readings, now, deadline));
+    for (List<Integer> candidates : candidatesByRead) {
+      selector.countCandidates(candidates, readings);
+    }
+    for (int i = 0; i < candidatesByRead.size(); i++) {
+      if (!candidatesByRead.get(i).isEmpty()) {
+        int nodeId = selector.selectBest(candidatesByRead.get(i), readings, now);
+        unsettledReads.get(i).sendAttempt(nodeId, readings, now, deadline);
+      }
+    }
   }
 
   private ReadResult refuseUnroutedRead(KeyRead read) {

@@ -4,8 +4,8 @@ import static io.freshpipe.client.routing.Scheduler.SECOND;
 
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
-import java.util.HashMap;
-import java.util.Map;
+
+
 
 /**
  * Limits the records of decisions that wait for an overloaded leader, so that those within the
@@ -35,7 +35,7 @@ final class DecisionAdmission {
   /** Some decisions always reach a node, since only their answers can raise its limit. */
   private static final double MIN_LIMIT = 0.1;
 
-  private final Map<Integer, NodeLimit> limitsByNode = new HashMap<>();
+  private final NodeTable<NodeLimit> limitsByNode = new NodeTable<>(nodeId -> new NodeLimit());
 
   private static final class NodeLimit {
     int pendingCount;
@@ -121,6 +121,6 @@ final class DecisionAdmission {
   }
 
   private NodeLimit getLimit(int nodeId) {
-    return limitsByNode.computeIfAbsent(nodeId, id -> new NodeLimit());
+    return limitsByNode.get(nodeId);
   }
 }

@@ -32,25 +32,19 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
+
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The attempts to read one key. A round tries each replica once: the next after the hedge delay, or
- * at once after a failure or a stale answer. Rounds repeat with a backoff until the read settles.
- * The {@link AttemptBudget} limits the attempts that load can cause.
+ * The read of one key: its requests, the checks of their answers, and its result. An {@link
+ * AttemptSchedule} times the attempts until the read settles.
  */
 final class PendingRead {
   // How long a stale answer waits for a silent replica that might be fresh.
   static final long GRACE_PERIOD_NANOS = 100 * MILLISECOND;
   static final long OVERDUE_DELAY_NANOS = 15 * MILLISECOND;
-  private static final long MIN_BACKOFF_NANOS = 5 * MILLISECOND;
-  private static final long MAX_BACKOFF_NANOS = 50 * MILLISECOND;
-  private static final long MAX_SHED_BACKOFF_NANOS = 500 * MILLISECOND;
-
-  /** A read with no pending attempt retries after this long, even if the budget is used up. */
-  private static final long MAX_REFUSED_NANOS = 250 * MILLISECOND;
+  
 
   private static final int MAX_SESSION_WAIT_MILLIS = 50;
   private static final int MAX_LATEST_WAIT_MILLIS = 500;
@@ -77,10 +71,9 @@ final class PendingRead {
 
   // The decision's previous read of the same key, whose offset this one must not be below.
   private final @Nullable PendingRead previousRead;
-  private final Map<Integer, ReadAttempt> pendingAttempts = new TreeMap<>();
+  private final AttemptSchedule attempts;
   private final Map<Integer, String> errorsByNode = new HashMap<>();
-  private final NodeIdSet triedNodes = new NodeIdSet();
-  private final NodeIdSet respondedNodes = new NodeIdSet();
+  
   private final BoundArguments initialArguments;
   private BoundArguments arguments;
   private int partitionCount;
@@ -95,20 +88,17 @@ final class PendingRead {
   private boolean hasNullGroup;
   private @Nullable String groupError;
   private boolean isRowTooLarge;
-  private boolean wasShed;
+  
   private boolean hasEnded;
   private ReadCause failureCause = ReadCause.UNAVAILABLE;
   private long previousReadOffset;
-  private int attemptCount;
+  
   private int expiredAnswerCount;
-  private int lastNodeId;
+  
   // The readings that count this read as unanswered.
   private @Nullable ClockReadings awaitingReadings;
   private boolean hasGivenUp;
-  private long firstAttemptAt;
-  private long lastAttemptAt;
-  private long nextAttemptAt;
-  private long backoff;
+  
   private long graceEndsAt = Long.MAX_VALUE;
   private long secondAnswerDeadline;
 
@@ -135,6 +125,7 @@ final class PendingRead {
     this.session = session;
     this.previousRead = previousRead;
     this.changeListener = changeListener;
+ attempts = new AttemptSchedule(context, selector, this, read);
     key = storedKey.getBytes(StandardCharsets.UTF_8);
     partitionCount = context.routing().getTable().replicas().size();
     partition = Partitioner.computePartition(entityId, key, partitionCount);
@@ -213,23 +204,23 @@ final class PendingRead {
 
   int getAnswerBytes() {
     int byteCount = bestAnswer == null ? 0 : bestAnswer.context().features().length;
-    for (ReadAttempt attempt : pendingAttempts.values()) {
+    for (ReadAttempt attempt : attempts.getPendingAttempts()) {
       byteCount = Math.max(byteCount, attempt.getAnswerBytes());
     }
     return byteCount + (positionRead == null ? 0 : positionRead.getAnswerBytes());
   }
 
   boolean isSent() {
-    return attemptCount > 0;
+    return attempts.isSent();
   }
 
   /** Returns false after the grace period, so that an unavailable partition defers no other key. */
   boolean expectsFirstAnswer(long now) {
-    return !isSent() || (bestAnswer == null && now - firstAttemptAt < GRACE_PERIOD_NANOS);
+    return !isSent() || (bestAnswer == null && now - attempts.getFirstAttemptAt() < GRACE_PERIOD_NANOS);
   }
 
   long getNextAttemptAt() {
-    return nextAttemptAt;
+    return attempts.getNextAttemptAt();
   }
 
   /**
@@ -279,8 +270,8 @@ final class PendingRead {
       return switch (failureCause) {
         case FORBIDDEN, INVALID_REQUEST, CLUSTER_RESTORED -> true;
         case UNKNOWN_VIEW, VIEW_NOT_READY ->
-            !isViewReady() && (haveAllResponded() || now >= graceEndsAt);
-        case UNAVAILABLE, BOUND_EXCEEDED -> isRowTooLarge && haveAllResponded();
+            !isViewReady() && (attempts.haveAllResponded() || now >= graceEndsAt);
+        case UNAVAILABLE, BOUND_EXCEEDED -> isRowTooLarge && attempts.haveAllResponded();
       };
     }
     if (isFresh(bestAnswer, now)) {
@@ -288,7 +279,7 @@ final class PendingRead {
     }
     // An answer that expired while the decision waited for another key is read again.
     if (isFresh(bestAnswer, bestAnswer.receivedAt())
-        && respondedNodes.contains(bestAnswer.nodeId())
+        && attempts.hasResponded(bestAnswer.nodeId())
         && expiredAnswerCount++ < MAX_EXPIRED_ANSWER_COUNT) {
       restartRound(now);
       graceEndsAt = now + GRACE_PERIOD_NANOS;
@@ -296,7 +287,7 @@ final class PendingRead {
     }
     // The grace period is for silent replicas, not for one whose fresh answer is being verified.
     long maxBoundNanos = options.maxStaleness().toNanos();
-    for (ReadAttempt attempt : pendingAttempts.values()) {
+    for (ReadAttempt attempt : attempts.getPendingAttempts()) {
       if (attempt.getSentAt() < graceEndsAt && attempt.hasUnverifiedAnswerWithin(maxBoundNanos)) {
         return false;
       }
@@ -305,10 +296,10 @@ final class PendingRead {
       return true;
     }
     if (options.onStale() == OnStale.MARK) {
-      return haveAllResponded() || now >= graceEndsAt;
+      return attempts.haveAllResponded() || now >= graceEndsAt;
     }
     // A healthy replica's bound varies from tick to tick, so a retry may meet a tight maximum.
-    return haveAllResponded()
+    return attempts.haveAllResponded()
         && (bestAnswer.context().boundNanos() > context.remoteClocks().getLagThresholdNanos()
             || now >= graceEndsAt);
   }
@@ -317,137 +308,31 @@ final class PendingRead {
    * Returns the best replicas for an attempt now. If there are none, sets the next attempt's time.
    */
   List<Integer> selectCandidates(long now) {
-    // A hedge would go to a replica that has not even answered the request for its clock.
-    if (isSent() && pendingAttempts.values().stream().anyMatch(ReadAttempt::isAwaitingReadings)) {
-      nextAttemptAt = now + selector.getHedgeDelay(isLatest);
-      return List.of();
-    }
-    List<Integer> untriedIds = listUntriedReplicas();
-    List<Integer> candidates =
-        isSent() && (wasShed || expectsResponse(now))
-            ? selector.selectHedgeTargets(untriedIds, partition, now - firstAttemptAt, now)
-            : selector.selectHealthiest(untriedIds, partition, now);
-    candidates = selector.getColdReplicas().preferWarm(candidates, read, partition, now);
-    if (untriedIds.isEmpty()) {
-      triedNodes.clear();
-      backoff = Math.min(MAX_BACKOFF_NANOS, Math.max(MIN_BACKOFF_NANOS, backoff * 2));
-      nextAttemptAt = now + backoff;
-    } else if (!isSent() && isBesidePosition() && !tryAcquireAttempt(candidates, now)) {
-      nextAttemptAt = now + MAX_BACKOFF_NANOS;
-      return List.of();
-    } else if (isSent() && !tryAcquireAttempt(candidates, now)) {
+    return attempts.selectCandidates(now);
+  }
 
-      nextAttemptAt = now < getOverdueAt() ? getOverdueAt() : now + recordOverdueAttempts(now);
-      endRefusedRepeat(now);
-      return List.of();
-    }
-    return candidates;
+  boolean isLatest() {
+    return isLatest;
+  }
+
+  boolean hasFreshAnswer(long now) {
+    return bestAnswer != null && isFresh(bestAnswer, now);
   }
 
   /** Returns whether this read's own attempt would be a hedge of its position. */
-  private boolean isBesidePosition() {
+  boolean isBesidePosition() {
     return positionRead != null && !positionRead.hasEnded();
   }
 
-  private boolean tryAcquireAttempt(List<Integer> candidates, long now) {
-    if (candidates.isEmpty() || isPrematureColdHedge(candidates, now)) {
-      return false;
-    }
-    boolean isAcquired = context.attemptBudget().tryAcquire(computeShare(candidates, now), now);
-    if (!isAcquired) {
-      context.counters().refusedHedgeCount.increment();
-    }
-    return isAcquired;
-  }
-
-  /** A cold replica would rarely overtake a warm one, and its disk is busy loading the rows. */
-  private boolean isPrematureColdHedge(List<Integer> candidates, long now) {
-    ColdReplicas cold = selector.getColdReplicas();
-    return isSent()
-        && now < getOverdueAt()
-        && cold.areAllCold(candidates, read, partition, now)
-        && expectsResponse(now)
-        && !cold.areAllCold(pendingAttempts.keySet(), read, partition, now);
-  }
-
-  /** Returns the share of the budget that an attempt on one of {@code candidates} may use. */
-  private double computeShare(List<Integer> candidates, long now) {
-    if (!isSent()) {
-      return selector.areAllSaturated(candidates, now)
-          ? AttemptBudget.RETRY_SHARE
-          : AttemptBudget.UNLIMITED_SHARE;
-    }
-    boolean isHedge = expectsResponse(now);
-    if (!isHedge
-        && !wasShed
-        && (!isResponsive(lastNodeId, now) || now - lastAttemptAt >= MAX_REFUSED_NANOS)) {
-      return AttemptBudget.UNLIMITED_SHARE;
-    } else if (bestAnswer != null && isFresh(bestAnswer, now)) {
-      return AttemptBudget.EARLY_SHARE;
-    }
-    boolean isSaturated = selector.areAllSaturated(candidates, now);
-    if (wasShed || backoff > 0 || (isSaturated && isKnownStale(candidates.get(0), now))) {
-      return AttemptBudget.RETRY_SHARE;
-    } else if (!isHedge && !isSaturated) {
-      // The cause is then not load, and each replica is asked only once.
-      return AttemptBudget.UNLIMITED_SHARE;
-    } else if (isHedge && now < getOverdueAt()) {
-      return isSaturated ? 0 : AttemptBudget.EARLY_SHARE;
-    }
-    // During an election, the hedges of latest reads cannot win, but those of session reads can.
-    return AttemptBudget.computeOverdueShare(isLatest ? 0 : now - getOverdueAt());
-  }
-
-  /** Returns whether a replica has recently failed, or given a bound that the sum makes stale. */
-  private boolean isKnownStale(int nodeId, long now) {
-    return selector.getPartitionLagNanos(nodeId, partition, now) >= BUDGET_NANOS / 2;
-  }
-
-  /**
-   * Settles for the present answer if it is fresh, or if all other replicas are overloaded and
-   * stale.
-   */
-  private void endRefusedRepeat(long now) {
+  /** Settles for the present answer if it is fresh, or if a repeat {@code isFutile}. */
+  void onRepeatRefused(boolean isFutile, long now) {
     if (bestAnswer != null
         && !hasGivenUp
-        && pendingAttempts.isEmpty()
-        && (isFresh(bestAnswer, now)
-            || (!isFresh(bestAnswer, bestAnswer.receivedAt())
-                && selector.areAllSaturated(listUntriedReplicas(), now)
-                && listUntriedReplicas().stream().allMatch(id -> isKnownStale(id, now))))) {
+        && (isFresh(bestAnswer, now) || (isFutile && !isFresh(bestAnswer, bestAnswer.receivedAt())))) {
       hasGivenUp = true;
       secondAnswerDeadline = 0;
       changeListener.run();
     }
-  }
-
-  /**
-   * Returns the delay until the next hedge. It grows fast for a read that was shed, since an
-   * overload leaves thousands of those waiting.
-   */
-  private long recordOverdueAttempts(long now) {
-    boolean isShed = wasShed;
-    for (Map.Entry<Integer, ReadAttempt> attempt : pendingAttempts.entrySet()) {
-      isShed |=
-          !isLatest
-              && !attempt.getValue().hasUnverifiedAnswer()
-              && selector.tryRecordShedRead(attempt.getKey(), attempt.getValue().getSentAt(), now);
-    }
-    long waitedNanos = now - firstAttemptAt;
-    return isShed
-        ? Math.min(MAX_SHED_BACKOFF_NANOS, 8 * waitedNanos + MIN_BACKOFF_NANOS)
-        : now - getOverdueAt() < AttemptBudget.RAMP_NANOS
-            ? AttemptBudget.RAMP_NANOS / 3
-            : Math.min(MAX_BACKOFF_NANOS, waitedNanos / 2);
-  }
-
-  /** Returns whether a node that is not known to be silent may still answer the read. */
-  private boolean expectsResponse(long now) {
-    return pendingAttempts.keySet().stream().anyMatch(nodeId -> isResponsive(nodeId, now));
-  }
-
-  private boolean isResponsive(int nodeId, long now) {
-    return context.pool().getEndpoint(nodeId).isResponsive(now);
   }
 
   /** Records that an attempt has a response, which may still need clock readings. */
@@ -459,28 +344,12 @@ final class PendingRead {
     }
   }
 
-  private long getOverdueAt() {
-    return firstAttemptAt + selector.getOverdueDelay(isLatest);
-  }
+  
 
   void sendAttempt(int nodeId, ClockReadings readings, long now, long deadline) {
-    if (attemptCount++ > 0) {
-      context.counters().hedgedReadCount.increment();
-    } else {
-      firstAttemptAt = now;
-      context.attemptBudget().recordRead(now);
-      if (!isLatest) {
-        awaitingReadings = readings;
-        readings.addUnansweredRead();
-      }
-    }
-    lastNodeId = nodeId;
-    lastAttemptAt = now;
-    triedNodes.add(nodeId);
-    nextAttemptAt = now + selector.getHedgeDelay(isLatest);
-    if (attemptCount > 1) {
-      nextAttemptAt =
-          Math.min(nextAttemptAt, Math.max(getOverdueAt(), now + OVERDUE_DELAY_NANOS / 2));
+    if (!isSent() && !isLatest) {
+      awaitingReadings = readings;
+      readings.addUnansweredRead();
     }
     BoundArguments sentArguments = arguments;
     ReadAttempt attempt =
@@ -499,8 +368,8 @@ final class PendingRead {
                     getMinOffset(),
                     deadline,
                     isFallback),
-            response -> onResponse(nodeId, sentArguments, response));
-    pendingAttempts.put(nodeId, attempt);
+            (answered, response) -> onResponse(answered, sentArguments, response));
+ attempts.recordAttempt(attempt, now);
     if (!isLatest) {
       attempt.prepareReadings();
     }
@@ -533,7 +402,7 @@ final class PendingRead {
             deadline,
             (id, isFallback) ->
                 createRequest(id, sentArguments.values(), position, minOffset, deadline, false),
-            response -> handler.accept(sentArguments, response));
+            (answered, response) -> handler.accept(sentArguments, response));
     if (position == Position.BEFORE_STORED_COPY) {
       attempt.prepareReadings();
     }
@@ -682,30 +551,29 @@ final class PendingRead {
       positionRead.cancel();
     }
     hasEnded = true;
-    pendingAttempts.forEach(
-        (nodeId, attempt) -> {
-          if (attempt.hasUnverifiedAnswer()) {
-            selector.recordResponse(nodeId);
-          }
-          attempt.abandonCheck();
-        });
-    if (bestAnswer != null) {
+    for (ReadAttempt attempt : attempts.getPendingAttempts()) {
+      if (attempt.hasUnverifiedAnswer()) {
+        selector.recordResponse(attempt.getNodeId());
+      }
+      attempt.abandonCheck();
+    }
+    if (attempts.getPendingAttempts().isEmpty()) {
+      bestAnswer = null;
+    } else if (bestAnswer != null) {
       bestAnswer = bestAnswer.withoutFeatures();
     }
   }
 
-  private void onResponse(int nodeId, BoundArguments sentArguments, Response response) {
+  private void onResponse(ReadAttempt attempt, BoundArguments sentArguments, Response response) {
     long now = context.scheduler().getNow();
-    ReadAttempt attempt = Objects.requireNonNull(pendingAttempts.remove(nodeId));
+    int nodeId = attempt.getNodeId();
     long sentAt = attempt.getSentAt();
-    respondedNodes.add(nodeId);
+    attempts.recordResponse(attempt, now);
     selector.recordResponse(nodeId);
     if (!isLatest && bestAnswer != null && bestAnswer.sentAt() >= sentAt) {
       selector.recordSlowNode(nodeId, sentAt, attempt.getRoundTripNanos(), now);
     }
-    if (triedNodes.contains(nodeId)) {
-      nextAttemptAt = now;
-    }
+    
     if (response instanceof Response.Context answer) {
       context.routing().observeVersion(nodeId, answer.metadataVersion());
       if (!isLatest) {
@@ -807,10 +675,10 @@ final class PendingRead {
         secondAnswerDeadline = now + selector.getHedgeDelay(isLatest);
       }
     }
-    if (answer.sentAt() > firstAttemptAt
+    if (answer.sentAt() > attempts.getFirstAttemptAt()
         && isFresh(answer, now)
         && (bestAnswer == null || !isFresh(bestAnswer, now))) {
-      context.attemptBudget().recordWin(attempt.showsSpareCapacity(!pendingAttempts.isEmpty()));
+      context.attemptBudget().recordWin(attempt.showsSpareCapacity(!attempts.getPendingAttempts().isEmpty()));
     }
     if (bestAnswer == null
         || (answer.isFresherThan(bestAnswer) && response.offset() >= getMinOffset())) {
@@ -847,19 +715,18 @@ final class PendingRead {
     long sentAt = attempt.getSentAt();
     graceEndsAt = now + GRACE_PERIOD_NANOS + 2 * selector.getHedgeDelay(isLatest);
     selector.recordRoundTrip(isLatest, attempt.getRoundTripNanos());
-    if (sentAt > firstAttemptAt) {
+    if (sentAt > attempts.getFirstAttemptAt()) {
       context.counters().wonHedgeCount.increment();
     }
-    pendingAttempts.forEach(
-        (nodeId, other) -> {
-          if (other.getSentAt() < sentAt && !other.hasUnverifiedAnswer()) {
-            selector.recordOvertakenRead(nodeId, other.getSentAt(), now);
-          }
-        });
+    for (ReadAttempt other : attempts.getPendingAttempts()) {
+      if (other.getSentAt() < sentAt && !other.hasUnverifiedAnswer()) {
+        selector.recordOvertakenRead(other.getNodeId(), other.getSentAt(), now);
+      }
+    }
   }
 
   private void onFailure(int nodeId, ErrorCode code, long now) {
-    wasShed = code == ErrorCode.THROTTLED;
+    attempts.setShed(code == ErrorCode.THROTTLED);
     switch (code) {
       case FORBIDDEN -> failureCause = ReadCause.FORBIDDEN;
       case INVALID_REQUEST -> failureCause = ReadCause.INVALID_REQUEST;
@@ -903,7 +770,7 @@ final class PendingRead {
         bestAnswer == null
             ? !isLatest
                 && isSent()
-                && other.sentAt() >= firstAttemptAt
+                && other.sentAt() >= attempts.getFirstAttemptAt()
                 && other.view().entityId() == entityId
             : bestAnswer.context().offset() < getMinOffset()
                 && other.view().id() == bestAnswer.view().id();
@@ -915,28 +782,17 @@ final class PendingRead {
 
   private void restartRound(long now) {
     hasGivenUp = false;
-    triedNodes.clear();
-    respondedNodes.clear();
-    nextAttemptAt = now;
+    attempts.restartRound(now);
   }
 
-  private List<Integer> listUntriedReplicas() {
-    List<Integer> replicas = context.routing().getReadReplicas(partition);
-    return isSent()
-        ? replicas.stream()
-            .filter(nodeId -> !triedNodes.contains(nodeId) && !pendingAttempts.containsKey(nodeId))
-            .toList()
-        : replicas;
-  }
+  
 
   private boolean hasFresherReplica(long boundNanos, long now) {
-    return listUntriedReplicas().stream()
+    return attempts.listUntriedReplicas().stream()
         .anyMatch(nodeId -> selector.assessPenalty(nodeId, partition, now) < boundNanos / 2);
   }
 
-  private boolean haveAllResponded() {
-    return context.routing().getReadReplicas(partition).stream().allMatch(respondedNodes::contains);
-  }
+  
 
   private boolean isViewReady() {
     ViewEntry view = context.routing().getTable().catalog().findView(read.view(), read.version());

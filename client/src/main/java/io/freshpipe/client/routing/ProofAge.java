@@ -28,13 +28,14 @@ record ProofAge(RemoteClock node, ClockBaselines baselines, List<RemoteClock> cl
         node.getIncarnation() == baselines.arrival().incarnation()
             ? node.history.findEchoBefore(baselines.coveredNanos())
             : 0;
-    long separateNanos = sumRemoteClocks(beforeProofAt);
-    if (beforeProofAt > 0) {
-      separateNanos = Math.min(separateNanos, nodeNanos + Math.max(0, sentAt - beforeProofAt));
-    }
+    long[] nanosByMachine = new long[clocks.size() + 1];
     // On one machine, the client's clock has counted no more than the node's.
-    long sharedNanos =
-        sumRemoteClocks(Math.max(beforeProofAt, sentAt - addDriftAllowance(nodeNanos)));
+    long sharedNanos = sumRemoteClocks(Math.max(beforeProofAt, sentAt - addDriftAllowance(nodeNanos)), nanosByMachine);
+    long separateNanos = beforeProofAt > 0 ? nodeNanos + Math.max(0, sentAt - beforeProofAt) : UNKNOWN_NANOS;
+    // Otherwise the other nodes' clocks cannot change the result.
+    if (separateNanos > sharedNanos) {
+      separateNanos = Math.min(separateNanos, sumRemoteClocks(beforeProofAt, nanosByMachine));
+    }
     return Math.min(UNKNOWN_NANOS, addDriftAllowance(Math.max(separateNanos, sharedNanos)));
   }
 
@@ -42,9 +43,8 @@ record ProofAge(RemoteClock node, ClockBaselines baselines, List<RemoteClock> cl
    * Returns the limit by the nodes' clocks, if the instant {@code beforeProofAt} precedes the
    * proof.
    */
-  private long sumRemoteClocks(long beforeProofAt) {
+  private long sumRemoteClocks(long beforeProofAt, long[] nanosByMachine) {
     long machineId = baselines.arrival().machineId();
-    long[] nanosByMachine = new long[clocks.size() + 1];
     Arrays.fill(nanosByMachine, UNKNOWN_NANOS);
     for (RemoteClock clock : clocks) {
       if (clock.isOnOtherMachineThan(machineId) && clock.hasReadingSince(sentAt)) {
@@ -56,9 +56,12 @@ record ProofAge(RemoteClock node, ClockBaselines baselines, List<RemoteClock> cl
             Math.min(nanosByMachine[index], findElapsedNanos(clock, beforeProofAt));
       }
     }
-    Arrays.sort(nanosByMachine);
     // An unknown machine is at worst the one that has counted the least time.
-    nanosByMachine[machineId == UNKNOWN_MACHINE ? 0 : clocks.size()] =
+    boolean isUnknown = machineId == UNKNOWN_MACHINE;
+ if (isUnknown) {
+      Arrays.sort(nanosByMachine);
+    }
+    nanosByMachine[isUnknown ? 0 : clocks.size()] =
         baselines.getUncoveredNanos();
     return ClockSum.computeLimitNanos(nanosByMachine);
   }

@@ -7,7 +7,7 @@ import io.freshpipe.protocol.message.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,7 @@ final class ReadAttempt {
   private final int partition;
   private final ClockReadings readings;
   private final RequestFactory requestFactory;
-  private final Consumer<Response> responseHandler;
+  private final BiConsumer<ReadAttempt, Response> responseHandler;
   private final Scheduler.Timer timer;
   private final long sentAt;
   // About sentAt, but distinct from the instant of every earlier request.
@@ -60,7 +60,7 @@ final class ReadAttempt {
       long sentAt,
       long deadline,
       RequestFactory requestFactory,
-      Consumer<Response> responseHandler) {
+      BiConsumer<ReadAttempt, Response> responseHandler) {
     scheduler = context.scheduler();
     endpoint = context.pool().getEndpoint(nodeId);
     clocks = context.remoteClocks();
@@ -106,7 +106,11 @@ final class ReadAttempt {
     endpoint.send(id -> requestFactory.createRequest(id, true), this::onFallbackResponse);
   }
 
-  long getSentAt() {
+  int getNodeId() {
+ return node.nodeId;
+}
+
+ long getSentAt() {
     return sentAt;
   }
 
@@ -160,7 +164,7 @@ final class ReadAttempt {
     }
     read.onArrival();
     if (isAbandoned || !(response instanceof Response.Context answer)) {
-      responseHandler.accept(response);
+      responseHandler.accept(this, response);
       return;
     }
     unverifiedAnswer = answer;
@@ -340,9 +344,9 @@ final class ReadAttempt {
     Response answer = Objects.requireNonNull(unverifiedAnswer);
     unverifiedAnswer = null;
     timer.cancel();
-    if (readings.hasPendingReading(lateClocks)) {
+    if (!lateClocks.isEmpty() && readings.hasPendingReading(lateClocks)) {
       budget.recordWin(!endpoint.isSaturated(sentAt));
     }
-    responseHandler.accept(answer);
+    responseHandler.accept(this, answer);
   }
 }

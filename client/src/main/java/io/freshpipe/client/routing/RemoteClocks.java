@@ -5,10 +5,10 @@ import io.freshpipe.protocol.message.ClockReading;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.util.ArrayList;
-import java.util.HashMap;
+
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+
 import java.util.Set;
 
 /**
@@ -29,7 +29,7 @@ final class RemoteClocks {
   private final Scheduler scheduler;
   private final ConnectionPool pool;
   private final Scheduler.Timer timer;
-  private final Map<Integer, RemoteClock> clocksByNode = new HashMap<>();
+  private final NodeTable<RemoteClock> clocksByNode = new NodeTable<>(RemoteClock::new);
   private final RecentClocks recentClocks = new RecentClocks();
   private final Set<RemoteClock> dueClocks = new LinkedHashSet<>();
   private final List<ReadAttempt> newAttempts = new ArrayList<>();
@@ -45,7 +45,7 @@ final class RemoteClocks {
   }
 
   RemoteClock getClock(int nodeId) {
-    return clocksByNode.computeIfAbsent(nodeId, RemoteClock::new);
+    return clocksByNode.get(nodeId);
   }
 
   RecentClocks getRecentClocks() {

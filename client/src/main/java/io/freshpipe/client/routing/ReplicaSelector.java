@@ -3,9 +3,10 @@ package io.freshpipe.client.routing;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import static io.freshpipe.client.routing.Scheduler.SECOND;
 
+import io.freshpipe.client.Limits;
 import io.freshpipe.protocol.message.Request;
 import java.util.ArrayList;
-import java.util.Comparator;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +48,7 @@ final class ReplicaSelector {
   private final RandomGenerator random;
   private final int preferredNodeId;
   private final @Nullable String zone;
-  private final Map<Integer, NodeHealth> nodes = new HashMap<>();
+  private final NodeTable<NodeHealth> nodes = new NodeTable<>(this::createHealth);
 
   private final RoundTrips sessionRoundTrips = new RoundTrips(MILLISECOND);
   private final RoundTrips positionRoundTrips = new RoundTrips(MILLISECOND);
@@ -101,6 +102,12 @@ final class ReplicaSelector {
     long passedSentAt = Scheduler.DISTANT_PAST;
     long sampledAt;
     Observation lag = Observation.NONE;
+    // No entry of lagByPartition expires later.
+    long partitionLagEndsAt;
+    // For the attempts that are sent at countedAt: how many the node can serve, and its order.
+    long countedAt;
+    int keyCount;
+    long order;
 
     NodeHealth(long rank) {
       this.rank = rank;
@@ -152,10 +159,8 @@ final class ReplicaSelector {
    * Returns the bound that a replica recently had for {@code partition}, or 0 if it did not lag.
    */
   long getPartitionLagNanos(int nodeId, int partition, long now) {
-    return getHealth(nodeId)
-        .lagByPartition
-        .getOrDefault(partition, Observation.NONE)
-        .getNanosAt(now);
+    NodeHealth health = getHealth(nodeId);
+    return now < health.partitionLagEndsAt ? health.lagByPartition.getOrDefault(partition, Observation.NONE).getNanosAt(now) : 0;
   }
 
   long assessPenalty(int nodeId, int partition, long now) {
@@ -203,8 +208,20 @@ final class ReplicaSelector {
         .orElse(nodeIds.get(0));
   }
 
+  private boolean areAllHealthy(List<Integer> nodeIds, int partition, long now) {
+    for (int i = 0; i < nodeIds.size(); i++) {
+      if (assessPenalty(nodeIds.get(i), partition, now) > 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns the candidates with the lowest penalty. */
   List<Integer> selectHealthiest(List<Integer> candidates, int partition, long now) {
+    if (areAllHealthy(candidates, partition, now)) {
+      return candidates;
+    }
     List<Integer> healthiest = new ArrayList<>(candidates.size());
     long lowestPenalty = Long.MAX_VALUE;
     for (Integer nodeId : candidates) {
@@ -220,27 +237,58 @@ final class ReplicaSelector {
     return healthiest;
   }
 
+  /** Counts the keys that each node can serve. It precedes {@link #selectBest} for any of them. */
+  void countCandidates(List<Integer> candidates, ClockReadings readings) {
+    for (int i = 0; i < candidates.size(); i++) {
+      NodeHealth health = getHealth(candidates.get(i));
+      if (health.countedAt != readings.getSentAt()) {
+        health.countedAt = readings.getSentAt();
+        health.keyCount = 0;
+        health.order = -1;
+      }
+      health.keyCount++;
+    }
+  }
+
+  int selectBest(List<Integer> candidates, ClockReadings readings, long now) {
+    int bestId = 0;
+    long bestOrder = Long.MAX_VALUE;
+    for (int i = 0; i < candidates.size(); i++) {
+      int nodeId = candidates.get(i);
+      NodeHealth health = getHealth(nodeId);
+      if (health.order < 0) {
+        health.order = computeOrder(nodeId, health, readings, now);
+      }
+      if (health.order < bestOrder) {
+        bestId = nodeId;
+        bestOrder = health.order;
+      }
+    }
+    return bestId;
+  }
+
   /**
    * Orders nodes by preference: the preferred node, then the client's zone, then the least loaded,
    * then by how many keys each can serve. Nodes that shed reads come last, and in random order,
    * since all clients would otherwise overload the same one.
    */
-  Comparator<Integer> createOrder(
-      Map<Integer, Integer> keyCountByNode, ClockReadings readings, long now) {
-    return Comparator.comparingLong(
-            (Integer nodeId) -> drawSheddingScore(getHealth(nodeId), readings.getSentAt(), now))
-        .thenComparing(nodeId -> nodeId != preferredNodeId)
-        .thenComparing(nodeId -> zone != null && !zone.equals(context.routing().findZone(nodeId)))
-        .thenComparing(nodeId -> isAvoidedForLoad(nodeId, now))
-        // Small differences are ignored, so that clients do not all move to one node.
-        .thenComparingLong(
-            nodeId ->
-                Math.max(0, getHealth(nodeId).roundTrip.getValue(now))
-                    / Math.max(LOAD_STEP_NANOS, sessionRoundTrips.getMedian() / 2))
-        .thenComparingInt(nodeId -> -keyCountByNode.getOrDefault(nodeId, 0))
-        .thenComparingLong(
-            nodeId -> Math.min(SECOND, readings.estimateGapNanos(nodeId)) / GAP_STEP_NANOS)
-        .thenComparingLong(nodeId -> getHealth(nodeId).rank);
+  private long computeOrder(int nodeId, NodeHealth health, ClockReadings readings, long now) {
+    boolean isRemote = zone != null && !zone.equals(context.routing().findZone(nodeId));
+    // Small differences are ignored, so that clients do not all move to one node.
+    long delayStepNanos = Math.max(LOAD_STEP_NANOS, sessionRoundTrips.getMedian() / 2);
+    long order = drawSheddingScore(health, readings.getSentAt(), now);
+    order = appendField(order, nodeId == preferredNodeId ? 0 : 1, 1);
+    order = appendField(order, isRemote ? 1 : 0, 1);
+    order = appendField(order, isAvoidedForLoad(nodeId, now) ? 1 : 0, 1);
+    order = appendField(order, health.roundTrip.getValue(now) / delayStepNanos, 6);
+    order = appendField(order, Limits.MAX_READS_PER_DECISION - health.keyCount, 10);
+    order = appendField(order, readings.estimateGapNanos(nodeId) / GAP_STEP_NANOS, 5);
+    return appendField(order, (health.rank >> 33) + (1L << 30), 31);
+  }
+
+  /** Adds a less significant criterion, which is clamped to {@code bitCount} bits. */
+  private static long appendField(long order, long value, int bitCount) {
+    return (order << bitCount) | Math.max(0, Math.min((1L << bitCount) - 1, value));
   }
 
   /**
@@ -316,12 +364,12 @@ final class ReplicaSelector {
     long thresholdNanos = context.remoteClocks().getLagThresholdNanos();
     if (boundNanos > thresholdNanos) {
       long penalty = Math.min(boundNanos, FAILURE_PENALTY_NANOS);
-      health.lagByPartition.put(
+      health.partitionLagEndsAt = now + REPLICA_LAG_LIFETIME_NANOS;
+ health.lagByPartition.put(
           partition, new Observation(penalty, now + REPLICA_LAG_LIFETIME_NANOS));
       // The cause is often the whole node, so its other partitions get a small, short penalty.
       health.lag = new Observation(thresholdNanos / 4, now + NODE_LAG_LIFETIME_NANOS);
-    } else {
-      health.lagByPartition.remove(partition);
+    } else if (now < health.partitionLagEndsAt) { health.lagByPartition.remove(partition);
     }
   }
 
@@ -337,7 +385,10 @@ final class ReplicaSelector {
   }
 
   private NodeHealth getHealth(int nodeId) {
-    return nodes.computeIfAbsent(
-        nodeId, key -> new NodeHealth(key == preferredNodeId ? Long.MIN_VALUE : random.nextLong()));
+    return nodes.get(nodeId);
+ }
+
+ private NodeHealth createHealth(int nodeId) {
+ return new NodeHealth(nodeId == preferredNodeId ? Long.MIN_VALUE : random.nextLong());
   }
 }
