@@ -9,9 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * When and where a {@link PendingRead} makes its attempts. A round tries each replica once: the next
- * after the hedge delay, or at once after a failure or a stale answer. Rounds repeat with a backoff.
- * The {@link AttemptBudget} limits the attempts that load can cause.
+ * When and where a {@link PendingRead} makes its attempts. A round tries each replica once: the
+ * next after the hedge delay, or at once after a failure or a stale answer. Rounds repeat with a
+ * backoff. The {@link AttemptBudget} limits the attempts that load can cause.
  */
 final class AttemptSchedule {
   private static final long MIN_BACKOFF_NANOS = 5 * MILLISECOND;
@@ -36,7 +36,8 @@ final class AttemptSchedule {
   private long nextAttemptAt;
   private long backoff;
 
-  AttemptSchedule(CoreContext context, ReplicaSelector selector, PendingRead read, KeyRead keyRead) {
+  AttemptSchedule(
+      CoreContext context, ReplicaSelector selector, PendingRead read, KeyRead keyRead) {
     this.context = context;
     this.selector = selector;
     this.read = read;
@@ -111,6 +112,9 @@ final class AttemptSchedule {
       nextAttemptAt = now + selector.getHedgeDelay(read.isLatest());
       return List.of();
     }
+    if (isSent() && isDelayedByClientStall(now)) {
+      return List.of();
+    }
     int partition = read.getPartition();
     List<Integer> untriedIds = listUntriedReplicas();
     List<Integer> candidates =
@@ -136,6 +140,17 @@ final class AttemptSchedule {
       return List.of();
     }
     return candidates;
+  }
+
+  private boolean isDelayedByClientStall(long now) {
+    if (!expectsResponse(now)) {
+      return false;
+    }
+    ClientStalls stalls = context.remoteClocks().getStalls();
+    stalls.recordLateness(now - nextAttemptAt, now);
+    long hedgeAt = stalls.findHedgeTime(listReplicas(), now);
+    nextAttemptAt = Math.max(nextAttemptAt, hedgeAt);
+    return hedgeAt > now;
   }
 
   List<Integer> listUntriedReplicas() {
@@ -173,7 +188,8 @@ final class AttemptSchedule {
         && now < getOverdueAt()
         && cold.areAllCold(candidates, keyRead, partition, now)
         && expectsResponse(now)
-        && !cold.areAllCold(pendingAttempts.stream().map(ReadAttempt::getNodeId).toList(), keyRead, partition, now);
+        && !cold.areAllCold(
+            pendingAttempts.stream().map(ReadAttempt::getNodeId).toList(), keyRead, partition, now);
   }
 
   /** Returns the share of the budget that an attempt on one of {@code candidates} may use. */

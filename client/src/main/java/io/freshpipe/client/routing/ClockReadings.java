@@ -86,6 +86,7 @@ final class ClockReadings {
   /** Records a request whose response has a reading of {@code clock}. */
   void addClock(RemoteClock clock) {
     clock.recordRequest(sentAt);
+    clocks.getStalls().recordRequest(clock.nodeId, sentAt);
     shareClock(clock);
   }
 

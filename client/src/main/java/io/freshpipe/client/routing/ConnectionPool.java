@@ -23,13 +23,13 @@ final class ConnectionPool {
   private final Scheduler.Timer livenessTimer;
   private final Map<String, Endpoint> liveEndpoints = new LinkedHashMap<>();
   private final Map<String, Endpoint> backfillEndpoints = new LinkedHashMap<>();
-  
+
   private final Map<Long, Endpoint> endpointsByConnection = new HashMap<>();
   private final Map<Integer, String> addressesByNode = new HashMap<>();
   private final Map<String, Integer> nodesByAddress = new HashMap<>();
   private final Queue<Endpoint> unflushedEndpoints = new ArrayDeque<>();
   private NodeTable<Endpoint> liveEndpointsByNode = new NodeTable<>(this::findLiveEndpoint);
- private long nextConnectionId = 1;
+  private long nextConnectionId = 1;
 
   ConnectionPool(
       Scheduler scheduler,

@@ -20,7 +20,6 @@ import io.freshpipe.protocol.message.RoutingTable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -462,7 +461,8 @@ final class Decision {
     List<List<Integer>> candidatesByRead = new ArrayList<>(unsettledReads.size());
     boolean hasCandidate = false;
     for (PendingRead read : unsettledReads) {
-      List<Integer> candidates = now >= read.getNextAttemptAt() ? read.selectCandidates(now) : List.of();
+      List<Integer> candidates =
+          now >= read.getNextAttemptAt() ? read.selectCandidates(now) : List.of();
       candidatesByRead.add(candidates);
       hasCandidate |= !candidates.isEmpty();
     }

@@ -5,8 +5,6 @@ import static io.freshpipe.client.routing.Scheduler.SECOND;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 
-
-
 /**
  * Limits the records of decisions that wait for an overloaded leader, so that those within the
  * limit stay in time. A node that sheds a position has already spent most of a decision's cost, so

@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A value for each node id, created on first use. A decision looks up its nine replicas many times,
- * and a {@code HashMap} adds two cache misses to each. Ids are mostly consecutive, so they are their
- * own hashes.
+ * and a {@code HashMap} adds two cache misses to each. Ids are mostly consecutive, so they are
+ * their own hashes.
  */
 final class NodeTable<T> {
   private static final int INITIAL_CAPACITY = 16;

@@ -32,7 +32,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
-
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +43,6 @@ final class PendingRead {
   // How long a stale answer waits for a silent replica that might be fresh.
   static final long GRACE_PERIOD_NANOS = 100 * MILLISECOND;
   static final long OVERDUE_DELAY_NANOS = 15 * MILLISECOND;
-  
 
   private static final int MAX_SESSION_WAIT_MILLIS = 50;
   private static final int MAX_LATEST_WAIT_MILLIS = 500;
@@ -73,7 +71,7 @@ final class PendingRead {
   private final @Nullable PendingRead previousRead;
   private final AttemptSchedule attempts;
   private final Map<Integer, String> errorsByNode = new HashMap<>();
-  
+
   private final BoundArguments initialArguments;
   private BoundArguments arguments;
   private int partitionCount;
@@ -88,17 +86,17 @@ final class PendingRead {
   private boolean hasNullGroup;
   private @Nullable String groupError;
   private boolean isRowTooLarge;
-  
+
   private boolean hasEnded;
   private ReadCause failureCause = ReadCause.UNAVAILABLE;
   private long previousReadOffset;
-  
+
   private int expiredAnswerCount;
-  
+
   // The readings that count this read as unanswered.
   private @Nullable ClockReadings awaitingReadings;
   private boolean hasGivenUp;
-  
+
   private long graceEndsAt = Long.MAX_VALUE;
   private long secondAnswerDeadline;
 
@@ -125,7 +123,7 @@ final class PendingRead {
     this.session = session;
     this.previousRead = previousRead;
     this.changeListener = changeListener;
- attempts = new AttemptSchedule(context, selector, this, read);
+    attempts = new AttemptSchedule(context, selector, this, read);
     key = storedKey.getBytes(StandardCharsets.UTF_8);
     partitionCount = context.routing().getTable().replicas().size();
     partition = Partitioner.computePartition(entityId, key, partitionCount);
@@ -216,7 +214,8 @@ final class PendingRead {
 
   /** Returns false after the grace period, so that an unavailable partition defers no other key. */
   boolean expectsFirstAnswer(long now) {
-    return !isSent() || (bestAnswer == null && now - attempts.getFirstAttemptAt() < GRACE_PERIOD_NANOS);
+    return !isSent()
+        || (bestAnswer == null && now - attempts.getFirstAttemptAt() < GRACE_PERIOD_NANOS);
   }
 
   long getNextAttemptAt() {
@@ -328,7 +327,8 @@ final class PendingRead {
   void onRepeatRefused(boolean isFutile, long now) {
     if (bestAnswer != null
         && !hasGivenUp
-        && (isFresh(bestAnswer, now) || (isFutile && !isFresh(bestAnswer, bestAnswer.receivedAt())))) {
+        && (isFresh(bestAnswer, now)
+            || (isFutile && !isFresh(bestAnswer, bestAnswer.receivedAt())))) {
       hasGivenUp = true;
       secondAnswerDeadline = 0;
       changeListener.run();
@@ -343,8 +343,6 @@ final class PendingRead {
       readings.removeUnansweredRead();
     }
   }
-
-  
 
   void sendAttempt(int nodeId, ClockReadings readings, long now, long deadline) {
     if (!isSent() && !isLatest) {
@@ -369,7 +367,7 @@ final class PendingRead {
                     deadline,
                     isFallback),
             (answered, response) -> onResponse(answered, sentArguments, response));
- attempts.recordAttempt(attempt, now);
+    attempts.recordAttempt(attempt, now);
     if (!isLatest) {
       attempt.prepareReadings();
     }
@@ -573,7 +571,7 @@ final class PendingRead {
     if (!isLatest && bestAnswer != null && bestAnswer.sentAt() >= sentAt) {
       selector.recordSlowNode(nodeId, sentAt, attempt.getRoundTripNanos(), now);
     }
-    
+
     if (response instanceof Response.Context answer) {
       context.routing().observeVersion(nodeId, answer.metadataVersion());
       if (!isLatest) {
@@ -672,13 +670,20 @@ final class PendingRead {
       if (isLimitedByReplica
           && nodeBound > context.remoteClocks().getLagThresholdNanos()
           && hasFresherReplica(nodeBound, now)) {
-        secondAnswerDeadline = now + selector.getHedgeDelay(isLatest);
+        secondAnswerDeadline =
+            Math.min(
+                now + selector.getHedgeDelay(isLatest),
+                attempts.getFirstAttemptAt() + ReadAttempt.MAX_TIGHTENING_NANOS);
       }
     }
     if (answer.sentAt() > attempts.getFirstAttemptAt()
         && isFresh(answer, now)
-        && (bestAnswer == null || !isFresh(bestAnswer, now))) {
-      context.attemptBudget().recordWin(attempt.showsSpareCapacity(!attempts.getPendingAttempts().isEmpty()));
+        && (bestAnswer == null
+            || !isFresh(bestAnswer, now)
+            || summedBound < bestAnswer.nodeBoundNanos() / 2)) {
+      context
+          .attemptBudget()
+          .recordWin(attempt.showsSpareCapacity(!attempts.getPendingAttempts().isEmpty()));
     }
     if (bestAnswer == null
         || (answer.isFresherThan(bestAnswer) && response.offset() >= getMinOffset())) {
@@ -785,14 +790,10 @@ final class PendingRead {
     attempts.restartRound(now);
   }
 
-  
-
   private boolean hasFresherReplica(long boundNanos, long now) {
     return attempts.listUntriedReplicas().stream()
         .anyMatch(nodeId -> selector.assessPenalty(nodeId, partition, now) < boundNanos / 2);
   }
-
-  
 
   private boolean isViewReady() {
     ViewEntry view = context.routing().getTable().catalog().findView(read.view(), read.version());

@@ -30,8 +30,11 @@ record ProofAge(RemoteClock node, ClockBaselines baselines, List<RemoteClock> cl
             : 0;
     long[] nanosByMachine = new long[clocks.size() + 1];
     // On one machine, the client's clock has counted no more than the node's.
-    long sharedNanos = sumRemoteClocks(Math.max(beforeProofAt, sentAt - addDriftAllowance(nodeNanos)), nanosByMachine);
-    long separateNanos = beforeProofAt > 0 ? nodeNanos + Math.max(0, sentAt - beforeProofAt) : UNKNOWN_NANOS;
+    long sharedNanos =
+        sumRemoteClocks(
+            Math.max(beforeProofAt, sentAt - addDriftAllowance(nodeNanos)), nanosByMachine);
+    long separateNanos =
+        beforeProofAt > 0 ? nodeNanos + Math.max(0, sentAt - beforeProofAt) : UNKNOWN_NANOS;
     // Otherwise the other nodes' clocks cannot change the result.
     if (separateNanos > sharedNanos) {
       separateNanos = Math.min(separateNanos, sumRemoteClocks(beforeProofAt, nanosByMachine));
@@ -58,11 +61,10 @@ record ProofAge(RemoteClock node, ClockBaselines baselines, List<RemoteClock> cl
     }
     // An unknown machine is at worst the one that has counted the least time.
     boolean isUnknown = machineId == UNKNOWN_MACHINE;
- if (isUnknown) {
+    if (isUnknown) {
       Arrays.sort(nanosByMachine);
     }
-    nanosByMachine[isUnknown ? 0 : clocks.size()] =
-        baselines.getUncoveredNanos();
+    nanosByMachine[isUnknown ? 0 : clocks.size()] = baselines.getUncoveredNanos();
     return ClockSum.computeLimitNanos(nanosByMachine);
   }
 

@@ -21,6 +21,11 @@ final class ReadAttempt {
     Request.Read createRequest(long requestId, boolean isFallback);
   }
 
+  private static final long MAX_READING_WAIT_NANOS = 5 * Scheduler.MILLISECOND;
+
+  /** From this age of a decision, a later answer costs more than a much higher bound. */
+  static final long MAX_TIGHTENING_NANOS = 30 * Scheduler.MILLISECOND;
+
   private final Scheduler scheduler;
   private final AttemptBudget budget;
   private final PendingRead read;
@@ -41,6 +46,7 @@ final class ReadAttempt {
   private long roundTripNanos;
   private long peerElapsedNanos = ClockSum.UNKNOWN_NANOS;
   private long fallbackAt;
+  private long optionalWaitEndsAt = Long.MAX_VALUE;
   private List<RemoteClock> awaitedClocks = List.of();
   private List<RemoteClock> lateClocks = List.of();
   private boolean isDeferred;
@@ -107,10 +113,10 @@ final class ReadAttempt {
   }
 
   int getNodeId() {
- return node.nodeId;
-}
+    return node.nodeId;
+  }
 
- long getSentAt() {
+  long getSentAt() {
     return sentAt;
   }
 
@@ -189,11 +195,17 @@ final class ReadAttempt {
     if (unverifiedAnswer != null && !isResent) {
       long now = scheduler.getNow();
       // The delays grow with the round trip, so that more requests do not double an overload.
-      long hedgeDelayNanos =
-          Math.max(readings.getHedgeDelayNanos(), ClockReadings.HEDGE_DELAY_NANOS + roundTripNanos);
-      long delayNanos = Math.max(PendingRead.OVERDUE_DELAY_NANOS, hedgeDelayNanos);
+      long lateAt =
+          Math.max(
+              sentAt + readings.getHedgeDelayNanos(),
+              now
+                  + ClockReadings.HEDGE_DELAY_NANOS
+                  + Math.min(roundTripNanos, MAX_READING_WAIT_NANOS));
+      long delayNanos =
+          Math.max(
+              PendingRead.OVERDUE_DELAY_NANOS, ClockReadings.HEDGE_DELAY_NANOS + roundTripNanos);
       fallbackAt = now + Math.min(delayNanos, (deadline - now) / 4);
-      timer.scheduleAt(Math.min(fallbackAt, now + hedgeDelayNanos));
+      timer.scheduleAt(Math.min(Math.min(fallbackAt, lateAt), optionalWaitEndsAt));
     }
   }
 
@@ -235,6 +247,11 @@ final class ReadAttempt {
     }
     if ((needsReading || isThirdClockWorthWaiting(baselines))
         && readings.hasPendingReading(age.clocks())) {
+      if (!needsEvidence && !isStaleBySum(answer.boundNanos(), waitedNanos)) {
+        optionalWaitEndsAt =
+            readings.getStartedAt()
+                + (needsReading ? MAX_TIGHTENING_NANOS : PendingRead.OVERDUE_DELAY_NANOS);
+      }
       awaitedClocks = listClocksWithoutReading(age);
       return true;
     }
@@ -278,15 +295,16 @@ final class ReadAttempt {
   /** Returns whether another reading may lower the bound by much, or make the answer fresh. */
   private boolean isBoundLoose(Response.Context answer, long waitedNanos) {
     long gapNanos = peerElapsedNanos - answer.clockBaselines().getUncoveredNanos() - waitedNanos;
-    return gapNanos > readings.getMaxGapNanos() * 4 / 3
+    return (gapNanos > readings.getMaxGapNanos() * 4 / 3
+            && scheduler.getNow() - readings.getStartedAt() < MAX_TIGHTENING_NANOS)
         || isStaleBySum(answer.boundNanos(), waitedNanos);
   }
 
   /** It saves half of the proof's age, and the wait takes up to one more round trip. */
   private boolean isThirdClockWorthWaiting(ClockBaselines baselines) {
     return !areReadingsLate
-        && baselines.getUncoveredNanos()
-            > Math.max(RemoteClocks.OLD_PROOF_NANOS, 4 * roundTripNanos);
+        && baselines.getUncoveredNanos() > Math.max(clocks.getOldProofNanos(), 4 * roundTripNanos)
+        && scheduler.getNow() - readings.getStartedAt() < PendingRead.OVERDUE_DELAY_NANOS;
   }
 
   private boolean isStaleBySum(long nodeBoundNanos, long waitedNanos) {

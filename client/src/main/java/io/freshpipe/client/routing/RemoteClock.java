@@ -8,7 +8,7 @@ import io.freshpipe.protocol.message.ClockReading;
 /** One node's clock readings, which arrive with its answers, and the requests for them. */
 final class RemoteClock {
   /** On an idle node, an older proof shows a fault, such as a partition with no leader. */
-  private static final long STALLED_PROOF_NANOS = 100 * Scheduler.MILLISECOND;
+  static final long STALLED_PROOF_NANOS = 100 * Scheduler.MILLISECOND;
 
   final int nodeId;
   final ClockHistory history = new ClockHistory();
@@ -46,7 +46,7 @@ final class RemoteClock {
   /** {@code oldNanos} is the age from which a proof is unusually old. */
   void recordProofAge(long nanos, long oldNanos, long now) {
     proofAgeNanos = nanos;
-    if (nanos > Math.min(oldNanos, STALLED_PROOF_NANOS)) {
+    if (nanos > oldNanos) {
       oldProofAt = now;
     }
     if (nanos > STALLED_PROOF_NANOS) {

@@ -5,10 +5,8 @@ import io.freshpipe.protocol.message.ClockReading;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.util.ArrayList;
-
 import java.util.LinkedHashSet;
 import java.util.List;
-
 import java.util.Set;
 
 /**
@@ -30,6 +28,7 @@ final class RemoteClocks {
   private final ConnectionPool pool;
   private final Scheduler.Timer timer;
   private final NodeTable<RemoteClock> clocksByNode = new NodeTable<>(RemoteClock::new);
+  private final ClientStalls stalls = new ClientStalls();
   private final RecentClocks recentClocks = new RecentClocks();
   private final Set<RemoteClock> dueClocks = new LinkedHashSet<>();
   private final List<ReadAttempt> newAttempts = new ArrayList<>();
@@ -46,6 +45,10 @@ final class RemoteClocks {
 
   RemoteClock getClock(int nodeId) {
     return clocksByNode.get(nodeId);
+  }
+
+  ClientStalls getStalls() {
+    return stalls;
   }
 
   RecentClocks getRecentClocks() {
@@ -90,6 +93,12 @@ final class RemoteClocks {
     return Math.max(MIN_LAG_THRESHOLD_NANOS, meanProofAgeNanos * 5 / 2);
   }
 
+  /** Returns the age from which a proof is unusually old. */
+  long getOldProofNanos() {
+    return Math.min(
+        RemoteClock.STALLED_PROOF_NANOS, Math.max(OLD_PROOF_NANOS, meanProofAgeNanos * 3 / 2));
+  }
+
   /** Returns an age that the proof in the next answer of {@code clock}'s node rarely exceeds. */
   long estimateProofAgeNanos(RemoteClock clock) {
     return Math.max(
@@ -98,7 +107,7 @@ final class RemoteClocks {
 
   void recordAnswer(RemoteClock clock, ClockBaselines baselines, long sentAt, long now) {
     long ageNanos = baselines.getUncoveredNanos();
-    clock.recordProofAge(ageNanos, Math.max(OLD_PROOF_NANOS, meanProofAgeNanos * 3 / 2), now);
+    clock.recordProofAge(ageNanos, getOldProofNanos(), now);
     if (ageNanos > 0) {
       meanProofAgeNanos +=
           (Math.min(ageNanos, MAX_PACED_PROOF_NANOS) - meanProofAgeNanos) / PROOF_SAMPLE_COUNT;
@@ -109,6 +118,7 @@ final class RemoteClocks {
   private void addReading(RemoteClock clock, ClockReading reading, long sentAt, long now) {
     clock.addReading(reading, sentAt, now);
     recentClocks.recordReading(clock, now);
+    stalls.recordResponse(now);
     wakeWaitingAttempts();
   }
 
@@ -136,6 +146,7 @@ final class RemoteClocks {
   private void sendRequest(RemoteClock clock) {
     long sentAt = lastInstant;
     clock.recordRequest(sentAt);
+    stalls.recordRequest(clock.nodeId, sentAt);
     pool.getEndpoint(clock.nodeId)
         .send(
             Request.ReadClock::new,

@@ -6,7 +6,6 @@ import static io.freshpipe.client.routing.Scheduler.SECOND;
 import io.freshpipe.client.Limits;
 import io.freshpipe.protocol.message.Request;
 import java.util.ArrayList;
-
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -160,7 +159,9 @@ final class ReplicaSelector {
    */
   long getPartitionLagNanos(int nodeId, int partition, long now) {
     NodeHealth health = getHealth(nodeId);
-    return now < health.partitionLagEndsAt ? health.lagByPartition.getOrDefault(partition, Observation.NONE).getNanosAt(now) : 0;
+    return now < health.partitionLagEndsAt
+        ? health.lagByPartition.getOrDefault(partition, Observation.NONE).getNanosAt(now)
+        : 0;
   }
 
   long assessPenalty(int nodeId, int partition, long now) {
@@ -365,11 +366,12 @@ final class ReplicaSelector {
     if (boundNanos > thresholdNanos) {
       long penalty = Math.min(boundNanos, FAILURE_PENALTY_NANOS);
       health.partitionLagEndsAt = now + REPLICA_LAG_LIFETIME_NANOS;
- health.lagByPartition.put(
+      health.lagByPartition.put(
           partition, new Observation(penalty, now + REPLICA_LAG_LIFETIME_NANOS));
       // The cause is often the whole node, so its other partitions get a small, short penalty.
       health.lag = new Observation(thresholdNanos / 4, now + NODE_LAG_LIFETIME_NANOS);
-    } else if (now < health.partitionLagEndsAt) { health.lagByPartition.remove(partition);
+    } else if (now < health.partitionLagEndsAt) {
+      health.lagByPartition.remove(partition);
     }
   }
 
@@ -386,9 +388,9 @@ final class ReplicaSelector {
 
   private NodeHealth getHealth(int nodeId) {
     return nodes.get(nodeId);
- }
+  }
 
- private NodeHealth createHealth(int nodeId) {
- return new NodeHealth(nodeId == preferredNodeId ? Long.MIN_VALUE : random.nextLong());
+  private NodeHealth createHealth(int nodeId) {
+    return new NodeHealth(nodeId == preferredNodeId ? Long.MIN_VALUE : random.nextLong());
   }
 }

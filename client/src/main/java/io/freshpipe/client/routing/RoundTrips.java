@@ -15,6 +15,7 @@ final class RoundTrips {
   private static final int HEDGE_PERCENTILE = 99;
   private static final long MIN_HEDGE_DELAY_NANOS = 3 * MILLISECOND;
   private static final long STALL_MARGIN_NANOS = 25 * MILLISECOND;
+  private static final long OVERDUE_MARGIN_NANOS = 10 * MILLISECOND;
 
   // With this share of stalled attempts, a key often needs a third one, so hedges start at the
   // median.
@@ -57,7 +58,8 @@ final class RoundTrips {
 
   /** Returns the wait after which a read may use the reserve of the {@link AttemptBudget}. */
   long getOverdueDelay() {
-    return shortenByStalls(medianNanos) + PendingRead.OVERDUE_DELAY_NANOS;
+    return Math.max(
+        PendingRead.OVERDUE_DELAY_NANOS, shortenByStalls(medianNanos) + OVERDUE_MARGIN_NANOS);
   }
 
   private long shortenByStalls(long nanos) {

@@ -85,6 +85,8 @@ final class LargeFakeCluster {
     final RoutingCore core =
         new RoutingCore(new RoutingConfig(List.of("2")), () -> now, random.split(), this);
     private final Map<Long, Connection> connections = new HashMap<>();
+    // No response arrives before this time.
+    long stalledUntil;
     private long pollDueAt = Long.MAX_VALUE;
 
     void schedule(long delayNanos, Runnable action) {
@@ -214,7 +216,11 @@ final class LargeFakeCluster {
       byte[] frame = responses.toByteArray();
       responses.clearAndTrim();
       lastArrivalAt =
-          Math.max(lastArrivalAt, now + TRANSIT_NANOS + responseDelayNanos.applyAsLong(nodeId));
+          Math.max(
+              lastArrivalAt,
+              Math.max(now, client.stalledUntil)
+                  + TRANSIT_NANOS
+                  + responseDelayNanos.applyAsLong(nodeId));
       client.schedule(lastArrivalAt - now, () -> client.core.onFrame(connectionId, frame));
     }
   }

@@ -24,24 +24,32 @@ final class ManyClientsModel {
   private static final int DECISIONS_PER_NODE = 600;
   private static final long DEADLINE_NANOS = 50 * MILLISECOND;
   private static final long MEAN_STALL_NANOS = 30 * MILLISECOND;
+  private static final long MEAN_CLIENT_STALL_NANOS = 8 * MILLISECOND;
   private static final KeyRead BUSY_KEY = new KeyRead("cards", "busy");
 
   final LargeFakeCluster cluster;
   // The share of time in which each node's machine stalls.
   double stallShare;
+  // The same for each client's network.
+  double clientStallShare;
 
   private final int nodeCount;
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<LargeFakeCluster.Client> clients;
   private final List<Long> agesMillis = new ArrayList<>();
   private int lateCount;
+  private int slowCount;
 
-  /** The counts are for each decision. The ages are those of the timely ones. */
+  /**
+   * The counts are for each decision. A slow one takes over 35 ms. The ages are those of the timely
+   * ones.
+   */
   record Outcome(
       double frameCount,
       double hedgeCount,
       double wonHedgeCount,
       double lateShare,
+      double slowShare,
       long medianAgeMillis,
       long p999AgeMillis) {}
 
@@ -61,11 +69,18 @@ final class ManyClientsModel {
     long wonHedgeCount = sumMetric(ClientMetrics::wonHedgeCount);
     agesMillis.clear();
     lateCount = 0;
+    slowCount = 0;
     double dueNanos = 0;
     for (int step = 0; step < millis; step++) {
       for (int nodeId = 1; nodeId <= nodeCount; nodeId++) {
         if (random.nextDouble() < stallShare * MILLISECOND / MEAN_STALL_NANOS) {
           cluster.occupyNode(nodeId, (long) (random.nextExponential() * MEAN_STALL_NANOS));
+        }
+      }
+      for (int i = 0; clientStallShare > 0 && i < CLIENT_COUNT; i++) {
+        if (random.nextDouble() < clientStallShare * MILLISECOND / MEAN_CLIENT_STALL_NANOS) {
+          clients.get(i).stalledUntil =
+              cluster.now + (long) (random.nextExponential() * MEAN_CLIENT_STALL_NANOS);
         }
       }
       while (dueNanos < MILLISECOND) {
@@ -82,6 +97,7 @@ final class ManyClientsModel {
         (sumMetric(ClientMetrics::hedgedReadCount) - hedgeCount) / decisionCount,
         (sumMetric(ClientMetrics::wonHedgeCount) - wonHedgeCount) / decisionCount,
         lateCount / decisionCount,
+        slowCount / decisionCount,
         findAgeQuantile(0.5),
         findAgeQuantile(0.999));
   }
@@ -103,6 +119,7 @@ final class ManyClientsModel {
   }
 
   private void recordResult(DecisionContext decision, long dueAt) {
+    slowCount += cluster.now - dueAt > DEADLINE_NANOS * 7 / 10 ? 1 : 0;
     if (decision.getStatus() == ReadStatus.FRESH && cluster.now - dueAt <= DEADLINE_NANOS) {
       agesMillis.add(decision.getStalenessBoundMillis().orElseThrow());
     } else {

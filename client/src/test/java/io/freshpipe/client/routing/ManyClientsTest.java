@@ -2,6 +2,7 @@ package io.freshpipe.client.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +24,25 @@ class ManyClientsTest {
     assertThat(outcome.lateShare()).isLessThan(0.001);
     assertThat(outcome.frameCount()).isLessThan(3);
     assertThat(outcome.p999AgeMillis()).isLessThan(500);
+  }
+
+  @Test
+  void decisionDoesNotWaitForAStalledNodeAfterItsHedgeHasWon() {
+    SplittableRandom random = new SplittableRandom(1);
+    model.cluster.responseDelayNanos =
+        nodeId -> (long) (random.nextExponential() * (random.nextDouble() < 0.04 ? 9e6 : 2.5e6));
+    model.runLoad(2000);
+
+    assertThat(model.runLoad(4000).slowShare()).isLessThan(0.003);
+  }
+
+  @Test
+  void stallsOfTheClientsCauseFewHedges() {
+    model.stallShare = 0;
+    model.clientStallShare = 0.15;
+    model.runLoad(2000);
+
+    assertThat(model.runLoad(4000).hedgeCount()).isLessThan(0.1);
   }
 
   @Test
