@@ -23,6 +23,17 @@ The stored event is then an ordinary one. No log or segment format changes, and 
 - **An outdated client** leaves that field null, so the leader refuses its live write (`WriteGuard`). A current client then refreshes its catalog, and passes its unacknowledged records through the gate again.
 - **One meaning for each field.** A lookup fills only a new field, and can be removed but not changed. Otherwise history would hold two meanings that nothing tells apart.
 
+## Cost
+
+Three nodes and a Java client shared 6 CPUs of a busy host. Events had three keys, and one lookup in a table of 100,000 rows with skewed keys. Each figure is from 10 s, in two alternating rounds after a warm-up.
+
+| load | CPU seconds, without and with | median in ms, without and with |
+| --- | --- | --- |
+| 10,000 writes/s | 26.2 and 25.6; 21.5 and 25.3 | 10.4 and 15.3; 8.7 and 20.3 |
+| 500 decisions/s | 14.5 and 16.6; 15.7 and 15.7 | 1.7 and 1.9; 1.9 and 1.9 |
+
+Much of that CPU time is the nodes' fixed cost, so the ratio at saturation is unknown. The client's own time for writes rose by 30% and 68%.
+
 ## Beside other features
 
 | feature | meaning |

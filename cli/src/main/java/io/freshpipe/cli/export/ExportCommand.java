@@ -6,6 +6,7 @@ import io.freshpipe.cli.admin.ProgressLine;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.StoredKeys;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.scan.EventSelection;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -28,6 +29,7 @@ import tools.jackson.databind.json.JsonMapper;
     footer = {
       "%nExamples:",
       "  freshpipe export payments --output payments.parquet",
+      "  freshpipe export payments --since CURSOR --output new.parquet",
       "  freshpipe export payments --key card=c-17 --output c-17.jsonl"
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
@@ -42,21 +44,44 @@ public final class ExportCommand implements Callable<Integer> {
   @Option(names = "--key", paramLabel = "ENTITY=KEY", description = "Selects one key's events.")
   private @Nullable String entityKey;
 
+  @Option(
+      names = "--since",
+      paramLabel = "CURSOR",
+      description = "Selects the events accepted since the export that printed this cursor.")
+  private @Nullable String since;
+
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException, ExecutionException {
     OutputFile output = exportOptions.createOutputFile();
+    if (since != null && entityKey != null) {
+      throw new CommandException("--since cannot be combined with --key");
+    }
+    ExportCursor previous = since == null ? null : ExportCursor.parseText(since);
+    ExportCursor cursor;
     long rowCount;
     try (FreshpipeClient client = options.connectClient();
         ProgressLine progress = new ProgressLine(options.getErr())) {
       StreamSchema stream = client.getRoutingTable().catalog().requireStream(streamName);
-      String description = "export " + exportOptions.describeEvents(stream) + entityKey;
+      String description =
+          "export " + exportOptions.describeEvents(stream) + entityKey + " since " + since;
       try (ScanJob job = new ScanJob(client, output, description, List.of(stream), progress)) {
         EventTable events = new EventTable(job, stream);
         List<OutputFile.Column> columns = events.listExportColumns();
         EventSelection selection = exportOptions.createSelection(job, stream, 1);
+        ClusterHistory history = client.getRoutingTable().history();
+        cursor =
+            new ExportCursor(
+                stream.id(),
+                history.getCurrentId(),
+                job.getStartTime(),
+                previous == null && entityKey == null,
+                job.fetchStartOffsets());
         String source = EventTable.NAME;
-        if (entityKey == null) {
-          source = events.fetchEvents(selection, /* alignsResends= */ true);
+        if (previous != null) {
+          previous.requireContinuation(cursor, stream, history);
+          source = events.fetchNewEvents(selection, previous, cursor);
+        } else if (entityKey == null) {
+          source = events.fetchEvents(selection, /* alignsResends= */ true, cursor::getOffset);
         } else {
           fetchKeyEvents(events, selection, stream, entityKey);
         }
@@ -72,7 +97,13 @@ public final class ExportCommand implements Callable<Integer> {
         job.markComplete();
       }
     }
-    ExportOptions.printSummary(options, output, rowCount, JsonMapper.shared().createObjectNode());
+    ExportOptions.printSummary(
+        options,
+        output,
+        rowCount,
+        JsonMapper.shared().createObjectNode().put("cursor", cursor.formatText()));
+    options.getErr().println("cursor: " + cursor.formatText());
+    options.getErr().flush();
     return ExitCode.OK;
   }
 

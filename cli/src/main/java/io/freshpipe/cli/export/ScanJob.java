@@ -110,6 +110,18 @@ final class ScanJob implements AutoCloseable {
     return partitionCount;
   }
 
+  /**
+   * Returns each partition's offset at the start of the job's first run. It must precede all scans.
+   */
+  List<Long> fetchStartOffsets() throws InterruptedException, ExecutionException, SQLException {
+    for (int index = 0; index < partitionCount; index++) {
+      int partition = index;
+      scans.submitScan(() -> startOffsets.recordOffset(partition));
+    }
+    scans.awaitAllScans();
+    return startOffsets.listOffsets();
+  }
+
   /** Creates the view {@code table} of the rows that scans store, in this run or an earlier one. */
   void openTable(
       String table,

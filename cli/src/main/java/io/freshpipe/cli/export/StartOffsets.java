@@ -64,6 +64,16 @@ final class StartOffsets {
     recordedPartitions.add(partition);
   }
 
+  /** Returns the first recorded offset of each partition that has one, by partition. */
+  List<Long> listOffsets() throws SQLException {
+    return database
+        .queryStrings(
+            "SELECT min(log_offset) FROM start_offsets GROUP BY partition_id ORDER BY partition_id")
+        .stream()
+        .map(Long::valueOf)
+        .toList();
+  }
+
   /** Returns whether a scanned partition has gained an event of {@code streams} below the limit. */
   boolean hasLaterEvent(List<StreamSchema> streams) throws SQLException, InterruptedException {
     long endTime = Long.parseLong(database.queryStrings("FROM time_limit").getFirst());

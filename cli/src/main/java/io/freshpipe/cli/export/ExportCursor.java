@@ -1,0 +1,95 @@
+package io.freshpipe.cli.export;
+
+import io.freshpipe.cli.CommandException;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.ClusterHistory;
+import io.freshpipe.protocol.message.HistoryId;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+
+/**
+ * The records that an export has covered. See journal/export-cursor.md.
+ *
+ * @param time the cluster time at which the export began
+ * @param hasAllKeys whether it also wrote the events that only a later key had stored
+ * @param offsets the last offset of each partition
+ */
+record ExportCursor(
+    int streamId, HistoryId historyId, long time, boolean hasAllKeys, List<Long> offsets) {
+  private static final int VERSION = 1;
+
+  /** Throws {@link CommandException} unless {@link #formatText} returned {@code text}. */
+  static ExportCursor parseText(String text) {
+    try {
+      ByteReader input = new ByteReader(Base64.getUrlDecoder().decode(text));
+      if (input.readVarInt() == VERSION) {
+        ExportCursor cursor =
+            new ExportCursor(
+                input.readVarInt(),
+                HistoryId.readFrom(input),
+                input.readVarLong(),
+                input.readBoolean(),
+                input.readList(input::readVarLong));
+        // The text ends in a checksum.
+        if (!cursor.offsets().isEmpty() && cursor.formatText().equals(text)) {
+          return cursor;
+        }
+      }
+    } catch (IllegalArgumentException | MalformedDataException e) {
+      throw createInvalidError();
+    }
+    throw createInvalidError();
+  }
+
+  String formatText() {
+    ByteWriter output = new ByteWriter();
+    output.writeVarLong(VERSION);
+    output.writeVarLong(streamId);
+    historyId.writeTo(output);
+    output.writeVarLong(time);
+    output.writeBoolean(hasAllKeys);
+    output.writeList(offsets, offset -> output.writeVarLong(offset));
+    CRC32C checksum = new CRC32C();
+    checksum.update(output.toByteArray());
+    output.writeVarLong(checksum.getValue());
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(output.toByteArray());
+  }
+
+  /** After a split, a partition continues the offsets of its ancestor. */
+  long getOffset(int partition) {
+    return offsets.get(partition % offsets.size());
+  }
+
+  /**
+   * Throws {@link CommandException} unless all events between this cursor and {@code next} can be
+   * read.
+   */
+  void requireContinuation(ExportCursor next, StreamSchema stream, ClusterHistory history) {
+    if (streamId != stream.id()) {
+      throw new CommandException(
+          "--since is the cursor of another stream than '" + stream.name() + "'");
+    }
+    if (!history.isValid(historyId)
+        || IntStream.range(0, next.offsets.size())
+            .anyMatch(partition -> next.getOffset(partition) < getOffset(partition))) {
+      throw new CommandException(
+          "--since is from another cluster, or from before a restore or recovery; export all events again");
+    }
+    if (time < next.time - stream.retentionMillis()) {
+      throw new CommandException(
+          "--since is from %s, and later events have expired; export all events again"
+              .formatted(Instant.ofEpochMilli(time)));
+    }
+  }
+
+  private static CommandException createInvalidError() {
+    return new CommandException(
+        "--since is not a complete cursor; pass the text after 'cursor: ' in an export's output");
+  }
+}

@@ -1,0 +1,130 @@
+package io.freshpipe.cli.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.FreshpipeClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A chain of exports with {@code --since} has each event once. */
+class ExportCursorIntegrationTest extends SharedClusterTest {
+  @TempDir Path directory;
+  private final List<String> exportedIds = new ArrayList<>();
+  private int exportCount;
+
+  @Test
+  void chainHasLateAndConcurrentEventsOnceAcrossASplitAndAnAddedKey() throws Exception {
+    createStream("chained");
+    List<String> writtenIds = new ArrayList<>();
+    AtomicBoolean isStopped = new AtomicBoolean();
+    try (FreshpipeClient client = connectClient()) {
+      CompletableFuture<Void> writer =
+          CompletableFuture.runAsync(
+              () -> {
+                while (!isStopped.get()) {
+                  String id = "e-" + writtenIds.size();
+                  assertThat(
+                          client.write(encodeEvent(client, "chained", id)).join().isAcknowledged())
+                      .isTrue();
+                  writtenIds.add(id);
+                }
+              });
+      String cursor;
+      try {
+        cursor = exportEvents("chained", exportEvents("chained", null));
+        fixture.runSuccessfully("split-partitions");
+        fixture.runSuccessfully(
+            "apply", fixture.writeFile("key.yaml", "streams: {chained: {keys: {ip: ip}}}"));
+        cursor = exportEvents("chained", exportEvents("chained", cursor));
+      } finally {
+        isStopped.set(true);
+      }
+      writer.join();
+      exportEvents("chained", cursor);
+    }
+
+    assertThat(exportedIds).hasSizeGreaterThan(10).containsExactlyInAnyOrderElementsOf(writtenIds);
+  }
+
+  @Test
+  void eventThatReachesItsFirstKeyAfterAFullExportIsNotRepeated() throws Exception {
+    createStream("partial");
+    try (FreshpipeClient client = connectClient()) {
+      EncodedEvent event = encodeEvent(client, "partial", "a");
+      client.write(event.selectEntity("device")).join();
+      String cursor = exportEvents("partial", null);
+      client.write(event).join();
+      client.write(encodeEvent(client, "partial", "b")).join();
+
+      exportEvents("partial", cursor);
+    }
+
+    assertThat(exportedIds).containsExactly("a", "b");
+  }
+
+  @Test
+  void refusesACursorThatIsTruncatedOrOfAnotherStream() throws Exception {
+    createStream("first");
+    createStream("second");
+    String cursor = exportEvents("first", null);
+    String output = directory.resolve("refused.jsonl").toString();
+
+    assertThat(
+            fixture.runCommand("export", "second", "--since", cursor, "--output", output).errors())
+        .contains("another stream");
+    assertThat(
+            fixture
+                .runCommand(
+                    "export",
+                    "first",
+                    "--since",
+                    cursor.substring(0, cursor.length() - 2),
+                    "--output",
+                    output)
+                .errors())
+        .contains("not a complete cursor");
+  }
+
+  private static void createStream(String name) throws Exception {
+    String file =
+        "streams: {%s: {retention: 2d, fields: {card: string, device: string, ip: string}, keys: {card: card, device: device}}}"
+            .formatted(name);
+    fixture.runSuccessfully("apply", fixture.writeFile(name + ".yaml", file));
+  }
+
+  private static FreshpipeClient connectClient() throws Exception {
+    return FreshpipeClient.builder().bootstrap(fixture.getCluster().getNode(1).httpUrl()).connect();
+  }
+
+  /** Returns an event that is up to a day late. */
+  private static EncodedEvent encodeEvent(FreshpipeClient client, String stream, String id) {
+    long time = System.currentTimeMillis() - Math.floorMod(id.hashCode(), 24) * 3_600_000L;
+    return client.encode(
+        stream, Map.of("event_id", id, "event_time", time, "card", id, "device", id, "ip", id));
+  }
+
+  /** Collects the ids of an export, and returns its cursor. */
+  private String exportEvents(String stream, String cursor) throws Exception {
+    Path output = directory.resolve(exportCount++ + ".jsonl");
+    List<String> arguments =
+        new ArrayList<>(List.of("export", stream, "--output", output.toString()));
+    if (cursor != null) {
+      arguments.addAll(List.of("--since", cursor));
+    }
+    String errors = fixture.runSuccessfully(arguments.toArray(String[]::new)).errors();
+    Files.readAllLines(output)
+        .forEach(
+            line ->
+                exportedIds.add(JsonMapper.shared().readTree(line).path("event_id").asString()));
+    return errors.substring(errors.indexOf("cursor: ") + "cursor: ".length()).strip();
+  }
+}
