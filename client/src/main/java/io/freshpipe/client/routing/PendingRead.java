@@ -235,35 +235,16 @@ final class PendingRead {
               ? previousRead.previousReadOffset
               : Math.max(previousRead.previousReadOffset, previousAnswer.context().offset());
     }
-    if (hasNullGroup
-        || (positionRead != null && !positionRead.needsLatestRead(now) && !isPositionBehind())) {
+    boolean needsOwnAnswer =
+        !hasNullGroup
+            && (positionRead == null || positionRead.needsLatestRead(now) || isPositionBehind());
+    if (needsOwnAnswer) {
+      adoptOvertakingAnswer(now);
+    }
+    // An earlier attempt's answer is delivered if there is no position, whatever the reason.
+    discardInvalidAnswer(now);
+    if (!needsOwnAnswer) {
       return true;
-    }
-    adoptOvertakingAnswer(now);
-    // Another client of the session may have seen a restore.
-    if (bestAnswer != null && !session.getHistoryId().equals(bestAnswer.context().historyId())) {
-      errorsByNode.put(bestAnswer.nodeId(), "its history id differs from the session's");
-      bestAnswer = null;
-    }
-    if (bestAnswer != null && bestAnswer.context().offset() < getMinOffset()) {
-      errorsByNode.put(
-          bestAnswer.nodeId(),
-          "offset " + bestAnswer.context().offset() + " is behind the session's " + getMinOffset());
-      bestAnswer = null;
-      restartRound(now);
-    }
-    if (bestAnswer != null && eventRecord != null && eventRecord.mayBeMissingFrom(bestAnswer)) {
-      errorsByNode.put(bestAnswer.nodeId(), "it answered before the event was acknowledged");
-      bestAnswer = null;
-      restartRound(now);
-    }
-    if (bestAnswer != null
-        && eventRecord != null
-        && eventRecord.mayLackFields(
-            bestAnswer.view(), bestAnswer.context().metadataVersion(), bestAnswer.sentAt())) {
-      errorsByNode.put(bestAnswer.nodeId(), "it answered before the event had its new fields");
-      bestAnswer = null;
-      restartRound(now);
     }
     if (bestAnswer == null) {
       return switch (failureCause) {
@@ -301,6 +282,34 @@ final class PendingRead {
     return attempts.haveAllResponded()
         && (bestAnswer.context().boundNanos() > context.remoteClocks().getLagThresholdNanos()
             || now >= graceEndsAt);
+  }
+
+  private void discardInvalidAnswer(long now) {
+    // Another client of the session may have seen a restore.
+    if (bestAnswer != null && !session.getHistoryId().equals(bestAnswer.context().historyId())) {
+      errorsByNode.put(bestAnswer.nodeId(), "its history id differs from the session's");
+      bestAnswer = null;
+    }
+    if (bestAnswer != null && bestAnswer.context().offset() < getMinOffset()) {
+      errorsByNode.put(
+          bestAnswer.nodeId(),
+          "offset " + bestAnswer.context().offset() + " is behind the session's " + getMinOffset());
+      bestAnswer = null;
+      restartRound(now);
+    }
+    if (bestAnswer != null && eventRecord != null && eventRecord.mayBeMissingFrom(bestAnswer)) {
+      errorsByNode.put(bestAnswer.nodeId(), "it answered before the event was acknowledged");
+      bestAnswer = null;
+      restartRound(now);
+    }
+    if (bestAnswer != null
+        && eventRecord != null
+        && eventRecord.mayLackFields(
+            bestAnswer.view(), bestAnswer.context().metadataVersion(), bestAnswer.sentAt())) {
+      errorsByNode.put(bestAnswer.nodeId(), "it answered before the event had its new fields");
+      bestAnswer = null;
+      restartRound(now);
+    }
   }
 
   /**

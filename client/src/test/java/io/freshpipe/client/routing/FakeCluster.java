@@ -58,6 +58,7 @@ final class FakeCluster implements ClientTransport {
   boolean forwardsWrites;
   long clockLeadMillis;
   Function<Request.Write, ErrorCode> writeValidator = write -> null;
+  boolean shedsPositions;
   LongSupplier jitterNanos = () -> 0;
   int answerBytes = 2;
   // If positive, a response waits for the next multiple of this time.
@@ -245,6 +246,9 @@ final class FakeCluster implements ClientTransport {
     } else if (request instanceof Request.Read read) {
       node.reads.add(read);
       node.beforeRead.run();
+      if (shedsPositions && read.isBeforeEvent()) {
+        return createFailure(id, ErrorCode.THROTTLED);
+      }
       return node.offset < read.minOffset()
           ? createFailure(id, ErrorCode.BEHIND)
           : new Response.Context(
