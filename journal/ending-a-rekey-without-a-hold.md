@@ -49,3 +49,18 @@ The invariant: every acknowledged event either has a copy, or a producer's recor
 ## Check
 
 `RandomRekeyTest` passed 60 seeds of each of its three tests, with faults that begin in any phase. `scripts/mutate rekey-handover` removes each rule.
+No test isolates the rule that a leader with pending records reports no proof in `CONFIRMING`. It matters only while a new leader loads its ids, since a release otherwise delays the proof itself.
+
+The tester's load has 1,800 decisions with `write` and 2,700 other payments a second, on three nodes that share four CPUs. Each row is one run, and a key's rekey has about 43,000 decisions.
+
+| build | failed decisions for two keys | late | slowest, ms |
+| --- | --- | --- | --- |
+| The first with a handover | 5,276; 0 | 7,982; 1,104 | 1,065; 244 |
+| With the sealable mark cached | 0; 0 | 687; 188 | 169; 156 |
+
+The first build refused reads for 5 s. I guessed that the new branches had deoptimized the write path, since only the first key failed. An allocation profile showed otherwise: each housekeeping step
+decoded all unsealed entries, to find the mark before the first staged record. That was 87% of the nodes' allocations. The simulator could not show it, since its CPU time is free.
+
+So no write fails, but 0.4 to 1.6% of the decisions are late, against a target of 0.01%. In the same run, 0.1% were late beside the replay of a view. For the first key, two thirds of them fell in the first 8 s, while history was copied and its code was compiled.
+
+The Java client of 0.4.0 wrote 137 events of one time through a handover, with all in order under the new key, and the slowest write in 65 ms (`scripts/compatibility/check-released-clients`).

@@ -26,6 +26,7 @@ launch_freshpipe() {
         java_options+=(-XX:+UseZGC -XX:MaxRAMPercentage=50 -XX:ErgoHeapSizeLimit=24g -Xms768m -XX:-ZUncommit
           -XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem -Dio.netty.leakDetection.level=disabled)
         ;;
+      "sidecar "*) java_options+=(-XX:+UseZGC -Xms256m -Xmx1g -XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem -XX:+ExitOnOutOfMemoryError -Dio.netty.leakDetection.level=disabled) ;;
       # Four JVMs may share two cores for a minute, where the optimizing compiler costs more than it saves.
       "demo "*)
         java_options+=(-XX:+UseZGC -Xms256m -Xmx1g -XX:SoftMaxHeapSize=256m -XX:TieredStopAtLevel=1)

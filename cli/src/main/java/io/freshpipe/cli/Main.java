@@ -29,6 +29,7 @@ import io.freshpipe.cli.node.FormatCommand;
 import io.freshpipe.cli.node.NodeCommand;
 import io.freshpipe.cli.node.RestoreCommand;
 import io.freshpipe.cli.pipelinetest.TestCommand;
+import io.freshpipe.cli.sidecar.SidecarCommand;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
@@ -62,6 +63,7 @@ public final class Main {
           ClusterCommand.class,
           InitCommand.class,
           NodeCommand.class,
+          SidecarCommand.class,
           FormatCommand.class,
           ApplyCommand.class,
           ReplayCommand.class,

@@ -48,7 +48,7 @@ final class EventRoutes {
     failures = new WriteFailures(node);
   }
 
-  void addRoutes(Router router) {
+  void addStreamRoute(Router router) {
     router.addRoute(
         HttpMethod.POST,
         "/v1/streams/{stream}/events",
@@ -56,6 +56,10 @@ final class EventRoutes {
         "session_token",
         "source",
         "timeout_ms");
+  }
+
+  void addRoutes(Router router) {
+    addStreamRoute(router);
     router.addRoute(
         HttpMethod.POST,
         "/v1/tables/{table}/rows",

@@ -26,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HttpServer implements AutoCloseable {
   private static final int MAX_WORKER_COUNT = 4;
-  private static final Duration MAX_MEMORY_WAIT = Duration.ofSeconds(5);
+  static final Duration MAX_MEMORY_WAIT = Duration.ofSeconds(5);
 
-  private final ExecutorService workers;
+  private final ExecutorService workers = createWorkers();
   private final RequestMetrics metrics = new RequestMetrics();
   private final RequestMemory memory;
   private final AgeHistory ages;
@@ -49,11 +49,6 @@ public final class HttpServer implements AutoCloseable {
       throws IOException {
     HeapBudget heapBudget = node.getHeapBudget();
     memory = new RequestMemory(heapBudget, MAX_MEMORY_WAIT);
-    int workerCount =
-        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_WORKER_COUNT);
-    this.workers =
-        Executors.newFixedThreadPool(
-            workerCount, new DefaultThreadFactory("freshpipe-http-worker", true));
 
     SecurityMetrics.registerGauges(security, metrics.getRegistry());
     ages = new AgeHistory(node, clients.getMainClient());
@@ -70,6 +65,13 @@ public final class HttpServer implements AutoCloseable {
             workers,
             metrics);
     ages.startSampling();
+  }
+
+  static ExecutorService createWorkers() {
+    int workerCount =
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_WORKER_COUNT);
+    return Executors.newFixedThreadPool(
+        workerCount, new DefaultThreadFactory("freshpipe-http-worker", true));
   }
 
   static Router createRouter(

@@ -39,6 +39,16 @@ final class Router {
   static final String UNMATCHED = "unmatched";
 
   private final List<Route> routes = new ArrayList<>();
+  private final String unmatchedAdvice;
+
+  Router() {
+    this("GET /v1/openapi.yaml lists the routes");
+  }
+
+  /** {@code unmatchedAdvice} ends the error for a path that no route has. */
+  Router(String unmatchedAdvice) {
+    this.unmatchedAdvice = unmatchedAdvice;
+  }
 
   void addRoute(HttpMethod method, String template, Handler handler, String... queryParameters) {
     routes.add(new Route(method, template, splitPath(template), List.of(queryParameters), handler));
@@ -78,9 +88,7 @@ final class Router {
     if (allowedMethods.isEmpty()) {
       return refuseRequest(
           UNMATCHED,
-          ApiException.notFound(
-                  "no route matches " + path + "; GET /v1/openapi.yaml lists the routes")
-              .toResponse());
+          ApiException.notFound("no route matches " + path + "; " + unmatchedAdvice).toResponse());
     }
     String allowed = String.join(", ", allowedMethods);
     String message =

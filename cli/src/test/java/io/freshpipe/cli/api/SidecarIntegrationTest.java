@@ -1,0 +1,134 @@
+package io.freshpipe.cli.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.freshpipe.cli.Main;
+import io.freshpipe.cli.api.ClusterFixture.Answer;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A sidecar process beside three node processes. */
+@Timeout(180)
+class SidecarIntegrationTest {
+  private static final String EVENTS_PATH = "/v1/streams/payments/events";
+
+  @TempDir private Path directory;
+  @AutoClose private final HttpClient http = HttpClient.newHttpClient();
+  private String sidecarUrl;
+
+  @Test
+  void servesDecisionsAndEventsWithoutTheNodeOfItsUrl() throws Exception {
+    try (ClusterFixture fixture = new ClusterFixture(directory)) {
+      fixture.startCluster();
+      fixture.runSuccessfully(
+          "apply",
+          fixture.writeFile(
+              "source.yaml",
+              "streams: {logins: {retention: 1d, fields: {card_id: string}, keys: {card: card_id}, sources: [gateway]}}"));
+      String clusterUrl = fixture.getCluster().getNode(1).httpUrl();
+      Process sidecar = startSidecar(clusterUrl);
+      try {
+        sidecarUrl = sidecar.inputReader().readLine().replace("Listening on ", "");
+        assertThat(getStatus("/readyz")).isEqualTo(200);
+        Answer written = post(EVENTS_PATH, formatPayment("p-1"));
+        assertThat(written.json().at("/results/0/status").asString()).isEqualTo("ACCEPTED");
+        assertThat(
+                readCard(",\"session_token\":" + written.json().path("session_token"))
+                    .json()
+                    .at("/results/0/features"))
+            .isEqualTo(fixture.readFeatures("c"));
+        assertOtherRequestsNameTheCluster(clusterUrl);
+
+        fixture.getCluster().killNode(1);
+
+        Answer decision =
+            readCard(",\"write\":{\"stream\":\"payments\",\"event\":" + formatPayment("p-2") + "}");
+        assertThat(decision.json().at("/write/status").asString()).isIn("ACCEPTED", "DUPLICATE");
+        assertThat(readCard("").json().at("/results/0/features/count_1d").asInt()).isEqualTo(2);
+
+        fixture.getCluster().killAllNodes();
+
+        await().atMost(Duration.ofSeconds(30)).until(() -> getStatus("/readyz") == 503);
+        assertThat(getStatus("/healthz")).isEqualTo(200);
+        assertThat(
+                post("/v1/context", "{\"reads\":[{\"view\":\"cards\",\"key\":\"c\"}]}")
+                    .json()
+                    .path("status")
+                    .asString())
+            .isEqualTo("REFUSED");
+        sidecar.destroy();
+        assertThat(sidecar.waitFor(30, TimeUnit.SECONDS)).isTrue();
+        assertThat(sidecar.exitValue()).isZero();
+      } finally {
+        sidecar.destroyForcibly();
+      }
+    }
+  }
+
+  private void assertOtherRequestsNameTheCluster(String clusterUrl) throws Exception {
+    for (String path : new String[] {"/v1/pipeline", "/v1/tables/merchants/rows"}) {
+      Answer answer = post(path, "");
+      assertThat(answer.status()).isEqualTo(404);
+      assertThat(answer.json().path("error").asString()).contains(clusterUrl);
+    }
+    Answer sourceWrite = post("/v1/streams/logins/events?source=gateway", formatPayment("p-3"));
+    assertThat(sourceWrite.status()).isEqualTo(400);
+    assertThat(sourceWrite.json().path("error").asString()).contains(clusterUrl);
+  }
+
+  private static Process startSidecar(String clusterUrl) throws Exception {
+    return new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xmx256m",
+            "--enable-native-access=ALL-UNNAMED",
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName(),
+            "sidecar",
+            "--url",
+            clusterUrl,
+            "--port",
+            "0")
+        .redirectError(ProcessBuilder.Redirect.INHERIT)
+        .start();
+  }
+
+  private static String formatPayment(String eventId) {
+    return ClusterFixture.createPayment(eventId, System.currentTimeMillis(), "c").toString();
+  }
+
+  private Answer readCard(String options) throws Exception {
+    return post(
+        "/v1/context",
+        "{\"reads\":[{\"view\":\"cards\",\"key\":\"c\"}],\"timeout_ms\":20000" + options + "}");
+  }
+
+  private Answer post(String path, String body) throws Exception {
+    HttpResponse<String> response =
+        http.send(
+            HttpRequest.newBuilder(URI.create(sidecarUrl + path))
+                .version(HttpClient.Version.HTTP_1_1)
+                .POST(HttpRequest.BodyPublishers.ofString(body))
+                .build(),
+            HttpResponse.BodyHandlers.ofString());
+    return new Answer(response.statusCode(), JsonMapper.shared().readTree(response.body()));
+  }
+
+  private int getStatus(String path) throws Exception {
+    return http.send(
+            HttpRequest.newBuilder(URI.create(sidecarUrl + path)).build(),
+            HttpResponse.BodyHandlers.discarding())
+        .statusCode();
+  }
+}
