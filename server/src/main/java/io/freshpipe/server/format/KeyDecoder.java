@@ -26,7 +26,7 @@ public final class KeyDecoder {
   private final InputProperty keyProperty;
 
   public KeyDecoder(ValueDecoder values, StreamSchema table) {
-    this.values = values;
+    this.values = values.createKeyDecoder();
     mapping = new InputMapping(table);
     keyProperty = mapping.getProperties().get(table.keys().getFirst().fieldIndex());
   }

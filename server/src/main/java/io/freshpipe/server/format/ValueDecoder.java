@@ -36,7 +36,8 @@ public final class ValueDecoder {
   private static final int PREFIX_BYTES = 1 + Integer.BYTES;
 
   private final Map<String, Registry> registriesByCluster;
-  private final Function<StreamSchema, String> getTopicName;
+  // The subject that the registry's serializers use by default.
+  private final Function<StreamSchema, String> getSubject;
   private final Map<String, InputMapping> mappingsByStream = new ConcurrentHashMap<>();
 
   private record Registry(
@@ -44,7 +45,7 @@ public final class ValueDecoder {
 
   /** Creates a decoder for the Kafka port, whose topics have the names of the streams. */
   public ValueDecoder(Map<String, KafkaClusterConfig> clusters) {
-    this(new HashMap<>(), StreamSchema::name);
+    this(new HashMap<>(), stream -> stream.name() + "-value");
     clusters.forEach(
         (name, cluster) -> {
           if (cluster.registryUrl() != null) {
@@ -64,14 +65,19 @@ public final class ValueDecoder {
   }
 
   private ValueDecoder(
-      Map<String, Registry> registriesByCluster, Function<StreamSchema, String> getTopicName) {
+      Map<String, Registry> registriesByCluster, Function<StreamSchema, String> getSubject) {
     this.registriesByCluster = registriesByCluster;
-    this.getTopicName = getTopicName;
+    this.getSubject = getSubject;
   }
 
   /** Returns a decoder for the topics that streams read, which shares this one's schemas. */
   public ValueDecoder createTopicDecoder() {
-    return new ValueDecoder(registriesByCluster, stream -> stream.getTopic().name());
+    return new ValueDecoder(registriesByCluster, stream -> stream.getTopic().name() + "-value");
+  }
+
+  /** Like {@link #createTopicDecoder}, for the records' keys. */
+  ValueDecoder createKeyDecoder() {
+    return new ValueDecoder(registriesByCluster, stream -> stream.getTopic().name() + "-key");
   }
 
   /**
@@ -123,7 +129,7 @@ public final class ValueDecoder {
       return null;
     }
     Schema.Type type =
-        registry.avro().getSchema(getSubject(stream), value.getInt(value.position() + 1)).getType();
+        registry.avro().getSchema(getSubject.apply(stream), value.getInt(value.position() + 1)).getType();
     int start = value.arrayOffset() + value.position() + PREFIX_BYTES;
     int length = value.remaining() - PREFIX_BYTES;
     // Avro's integers, and its strings' lengths, are zigzag varints.
@@ -183,7 +189,7 @@ public final class ValueDecoder {
   private void checkJsonFormat(StreamSchema stream, ByteBuffer value) {
     Registry registry = registriesByCluster.get(stream.getTopic().cluster());
     if (registry != null && value.remaining() > PREFIX_BYTES) {
-      registry.json().getSchema(getSubject(stream), value.getInt(value.position() + 1));
+      registry.json().getSchema(getSubject.apply(stream), value.getInt(value.position() + 1));
     }
   }
 
@@ -204,18 +210,13 @@ public final class ValueDecoder {
     }
     return stream.getTopic().format() == Format.AVRO
         ? new AvroParser(
-            registry.avro().getSchema(getSubject(stream), schemaId),
+            registry.avro().getSchema(getSubject.apply(stream), schemaId),
             name -> getMapping(stream).findMatchedName(name),
             stream.eventTimeField())
         : registry
             .protobuf()
-            .getSchema(getSubject(stream), schemaId)
+            .getSchema(getSubject.apply(stream), schemaId)
             .withValuePaths(getMapping(stream).getProperties());
-  }
-
-  /** Returns the subject that the registry's serializers use by default. */
-  private String getSubject(StreamSchema stream) {
-    return getTopicName.apply(stream) + "-value";
   }
 
   @SuppressWarnings("ReferenceEquality") // Comparing all fields would cost more than decoding.

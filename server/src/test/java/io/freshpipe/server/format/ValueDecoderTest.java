@@ -1,5 +1,6 @@
 package io.freshpipe.server.format;
 
+import static org.awaitility.Awaitility.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -161,6 +162,20 @@ class ValueDecoderTest {
     assertThat(decodeRecord("avro", 7)).endsWith("value null");
     decoder = decoder.createTopicDecoder();
     assertThat(decodeValue("avro", new byte[] {0, 0, 0, 0, 7, 0, 2})).isEqualTo(VALID);
+  }
+
+  @Test
+  void findsTheSchemaOfAKeyByTheKeysSubject() {
+    registerSchema(7, "\"long\"");
+    KeyDecoder keys = new KeyDecoder(decoder, createStream("avro"));
+    byte[] key = {0, 0, 0, 0, 7, 2, 4};
+    responsesByPath.put(
+        "/schemas/ids/7?subject=payments-key",
+        Map.of("schema", SCHEMA.replace("[", "[{\"name\": \"shard\", \"type\": \"int\"}, ")));
+
+    await()
+        .ignoreException(SchemaPendingException.class)
+        .untilAsserted(() -> assertThat(keys.decodeKey(key, _ -> {})).isEqualTo(2L));
   }
 
   @Test
