@@ -129,7 +129,10 @@ public final class ValueDecoder {
       return null;
     }
     Schema.Type type =
-        registry.avro().getSchema(getSubject.apply(stream), value.getInt(value.position() + 1)).getType();
+        registry
+            .avro()
+            .getSchema(getSubject.apply(stream), value.getInt(value.position() + 1))
+            .getType();
     int start = value.arrayOffset() + value.position() + PREFIX_BYTES;
     int length = value.remaining() - PREFIX_BYTES;
     // Avro's integers, and its strings' lengths, are zigzag varints.
