@@ -63,6 +63,10 @@ On 100 machines, the first law used 24 ms in 42% of the samples, 48 ms in 50% an
 - **A decision with `write` at factor 1 took 12.9 ms at the median instead of 5.9,** since the interval stayed at 24 ms with a load of 0.41. That interval now ends at 0.43.
 - **A cap of 8,192 records in an interval was too high.** At factor 28 on 21 cores, shards with a load of 0.6 took 48 ms, and context age p99.9 was 117 ms. The threshold now rises with the records.
 - **The first load omitted steal time.** A node that lost 0.73 of its two cores reported 0.55, like its peers.
+- **Limits that are checked once in a turn lost their permits.** A backlog's bucket held 20 ms of them, so at 96 ms it seemed unused, and fell to its minimum.
+  40,000 simulated late events took 25 s, and 1.6 s once the bucket grew with the interval; unpaced, they take 0.9. A follower's catch-up had the same flaw, by calculation.
+- **A backfill raises the load, and so paced itself.** A simulated import took 241 ms instead of 37. A WAL batch of 128 KiB is now flushed at once, which makes that 27.
+- **Relays dropped the round,** so from 150 nodes on producers did not follow it.
 - **Removing the wait for a frame's first answer** made a large unpaced cluster's writes slower in `WritePathTest`, 64 ms against 49. It stays for nodes that name no round.
 
 `AcknowledgmentBatch`, the slicing of a round's appends and rarer housekeeping were not measured by themselves.

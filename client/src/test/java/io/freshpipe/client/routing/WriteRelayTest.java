@@ -40,7 +40,7 @@ class WriteRelayTest {
 
     assertThat(Collections.max(latencies)).isLessThan(350 * MILLISECOND);
     assertThat(cluster.probeCount).isZero();
-    assertThat(cluster.relayedFrameCount / 20).isLessThan(20);
+    assertThat(cluster.relayedFrameCount / 20).isLessThan(15);
   }
 
   @Test

@@ -40,6 +40,11 @@ public final class BacklogLimit {
   private long chargedCount;
   private long updatedNanos;
 
+  /** Keeps the permits of a whole pacing interval, in which a producer takes only one turn. */
+  public void setPacingInterval(long intervalNanos) {
+    permits.setBurstNanos(BURST_NANOS + intervalNanos);
+  }
+
   /** Takes one sample of the event loop's delay, and of that of the live lookups in history. */
   public void updateRate(long loopDelayNanos, long lookupDelayNanos, long nowNanos) {
     double elapsedSeconds = Math.max(1, nowNanos - updatedNanos) / 1e9;

@@ -4,13 +4,17 @@ import java.util.concurrent.TimeUnit;
 
 /** A token bucket whose holder pays after the work, so that it can be in debt. Not thread-safe. */
 public final class PermitBucket {
-  private final long burstNanos;
+  private long burstNanos;
   private double ratePerNano;
   private double balance;
   private long refilledNanos;
 
   /** Creates an empty bucket that saves up at most {@code burstNanos} of its rate. */
   public PermitBucket(long burstNanos) {
+    this.burstNanos = burstNanos;
+  }
+
+  public void setBurstNanos(long burstNanos) {
     this.burstNanos = burstNanos;
   }
 

@@ -156,7 +156,9 @@ final class NodeTicker {
         nowNanos);
     scheduler.setAllowedWorkers(admission.getAllowedWorkers(), nowNanos);
     context.getLimits().setHasSlack(admission.getAllowedWorkers() > 0);
-    context.getBacklogScheduler().onTick(tick.latenessNanos(), nowNanos);
+    context
+        .getBacklogScheduler()
+        .onTick(tick.latenessNanos(), context.getReplication().getPacingIntervalNanos(), nowNanos);
   }
 
   private void addHousekeepingSteps() {

@@ -26,6 +26,9 @@ import java.util.random.RandomGenerator;
 
 /** The WAL batches and peer frames of one shard's Raft groups. See {@link FlushPacer}. */
 final class ShardReplication implements RaftHost {
+  /** A flush is cheap beside this much data, and a backfill's rate depends on its round trip. */
+  private static final int UNPACED_BATCH_BYTES = 128 << 10;
+
   private final NodeServices services;
   private final NodeRuntime runtime;
   private final PeerNetwork network;
@@ -172,6 +175,7 @@ final class ShardReplication implements RaftHost {
     loopLoad.updateLoad(nowNanos);
     pacingInterval.updateInterval(loopLoad.getLoad(), rates, nowNanos);
     pacer.setInterval(pacingInterval.getNanos(), network.getClusterClock().getOffsetMillis());
+    catchUpBudget.setFlushInterval(pacer.getRegularIntervalNanos());
     heartbeats.setPacing(pacer.getRegularIntervalNanos(), loopLoad.getLoad());
   }
 
@@ -182,6 +186,9 @@ final class ShardReplication implements RaftHost {
   }
 
   long updateFlushDeadline(long nowNanos) {
+    if (pacingInterval.getNanos() > 0 && wal.getUnflushedBytes() >= UNPACED_BATCH_BYTES) {
+      pacer.requestUnpacedFlush();
+    }
     return pacer.updateDeadline(hasUnflushedWork(), nowNanos);
   }
 

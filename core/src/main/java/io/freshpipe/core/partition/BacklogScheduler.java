@@ -46,7 +46,8 @@ public final class BacklogScheduler {
     limit.countCurrentRecords(recordCount);
   }
 
-  public void onTick(long latenessNanos, long nowNanos) {
+  public void onTick(long latenessNanos, long pacingIntervalNanos, long nowNanos) {
+    limit.setPacingInterval(pacingIntervalNanos);
     limit.updateRate(latenessNanos, scheduler.computeLiveTaskAgeNanos(nowNanos), nowNanos);
     admitWrites(nowNanos);
   }

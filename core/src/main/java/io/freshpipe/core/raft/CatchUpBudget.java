@@ -21,6 +21,11 @@ public final class CatchUpBudget {
     bucket.setRate(BYTES_PER_SECOND, nowNanos);
   }
 
+  /** Keeps the permits from one flush to the next, so that pacing does not lower the rate. */
+  public void setFlushInterval(long intervalNanos) {
+    bucket.setBurstNanos(Math.max(BURST_NANOS, intervalNanos));
+  }
+
   long computeAllowedBytes(long nowNanos) {
     return bucket.computeWaitNanos(nowNanos) == 0 ? APPEND_BYTES : 0;
   }

@@ -149,6 +149,10 @@ public final class SharedWal {
     return batch.getSize() > 0 || !batchCallbacks.isEmpty();
   }
 
+  public int getUnflushedBytes() {
+    return batch.getSize();
+  }
+
   /** Hands the current batch to the device. */
   public void flush() {
     if (!hasUnflushedWork()) {

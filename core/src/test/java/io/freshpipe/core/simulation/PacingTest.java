@@ -4,16 +4,20 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -144,6 +148,46 @@ final class PacingTest {
     }
   }
 
+  @Test
+  void pacingDoesNotHoldABacklogAtItsLowestRate() {
+    startCluster(3, 1);
+    setLoopLoads(1);
+
+    // Unpaced nodes take 0.9 s.
+    assertThat(measureOldWritesNanos(/* isBackfill= */ false)).isLessThan(3 * SECOND);
+  }
+
+  @Test
+  void backfillDoesNotWaitForRegularFlushes() {
+    startCluster(3, 6);
+    measureOldWritesNanos(/* isBackfill= */ true);
+    long idleNanos = measureOldWritesNanos(/* isBackfill= */ true);
+    setLoopLoads(1);
+
+    assertThat(measureOldWritesNanos(/* isBackfill= */ true)).isLessThan(2 * idleNanos);
+  }
+
+  private long measureOldWritesNanos(boolean isBackfill) {
+    long eventTime = test.timeline.getWallMillis() - 30_000;
+    List<EncodedEvent> events =
+        Stream.generate(() -> client.encodePayment(createPayment(eventTime)))
+            .limit(40_000)
+            .toList();
+    long startNanos = test.timeline.getNowNanos();
+    List<WriteResult> results = new ArrayList<>();
+    client.runOnLoop(
+        () -> {
+          if (isBackfill) {
+            client.getCore().writeBackfill(events, WriteOptions.DEFAULT, results::addAll);
+          } else {
+            client.getCore().write(events, WriteOptions.DEFAULT, results::addAll);
+          }
+        });
+    test.waitUntil(() -> !results.isEmpty());
+    assertThat(results).allMatch(WriteResult::isAcknowledged);
+    return test.timeline.getNowNanos() - startNanos;
+  }
+
   private void startCluster(int nodeCount, int partitionCount) {
     test = new DirectedCluster(nodeCount, partitionCount);
     test.applyPipeline(1, PIPELINE);
@@ -216,12 +260,10 @@ final class PacingTest {
   }
 
   private Map<String, Object> createPayment() {
-    return Map.of(
-        "event_id",
-        ++eventCount,
-        "event_time",
-        test.timeline.getWallMillis(),
-        "card",
-        "c" + eventCount);
+    return createPayment(test.timeline.getWallMillis());
+  }
+
+  private Map<String, Object> createPayment(long eventTime) {
+    return Map.of("event_id", ++eventCount, "event_time", eventTime, "card", "c" + eventCount);
   }
 }
