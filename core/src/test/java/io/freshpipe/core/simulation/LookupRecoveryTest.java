@@ -1,16 +1,16 @@
 package io.freshpipe.core.simulation;
 
-import java.util.ArrayList;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import io.freshpipe.core.runtime.MemoryObjectStore;
-import io.freshpipe.core.runtime.ObjectStorage;
-import io.freshpipe.core.backup.RestorePoint;
-import java.util.SplittableRandom;
-import io.freshpipe.client.WriteResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.backup.RestorePoint;
+import io.freshpipe.core.runtime.MemoryObjectStore;
+import io.freshpipe.core.runtime.ObjectStorage;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 
@@ -42,9 +42,20 @@ class LookupRecoveryTest {
         String status = "status " + round;
         nodes.writeRows(List.of(nodes.encodeCard("c", status, null)));
         SimulatedMachine machine = nodes.test.cluster.getMachines().get(random.nextInt(3));
-        nodes.test.timeline.schedule(random.nextLong(5) * Timeline.MILLISECOND, machine::killProcess);
-        Map<String, ?> payment = Map.of("event_id", round, "event_time", nodes.test.timeline.getWallMillis(), "card", "c", "shop", "s");
-        assertThat(nodes.test.writeEvents(nodes.client, "payments", List.of(payment))).allMatch(WriteResult::isAcknowledged);
+        nodes.test.timeline.schedule(
+            random.nextLong(5) * Timeline.MILLISECOND, machine::killProcess);
+        Map<String, ?> payment =
+            Map.of(
+                "event_id",
+                round,
+                "event_time",
+                nodes.test.timeline.getWallMillis(),
+                "card",
+                "c",
+                "shop",
+                "s");
+        assertThat(nodes.test.writeEvents(nodes.client, "payments", List.of(payment)))
+            .allMatch(WriteResult::isAcknowledged);
         expectedStatuses.addFirst(status);
         nodes.runSeconds(1);
         machine.startProcess();
@@ -62,10 +73,23 @@ class LookupRecoveryTest {
     }
     try (TableFixture restored = new TableFixture(2, storage, point)) {
       restored.writeRows(List.of(restored.encodeCard("d", "restored", null)));
-      Map<String, ?> payment = Map.of("event_id", "later", "event_time", restored.test.timeline.getWallMillis(), "card", "d", "shop", "s");
+      Map<String, ?> payment =
+          Map.of(
+              "event_id",
+              "later",
+              "event_time",
+              restored.test.timeline.getWallMillis(),
+              "card",
+              "d",
+              "shop",
+              "s");
       restored.test.writeEvents(restored.client, "payments", List.of(payment));
 
-      assertThat(readStatuses(restored, "by_shop", "s")).asInstanceOf(InstanceOfAssertFactories.LIST).contains("restored").containsAll(expectedStatuses).hasSize(21);
+      assertThat(readStatuses(restored, "by_shop", "s"))
+          .asInstanceOf(InstanceOfAssertFactories.LIST)
+          .contains("restored")
+          .containsAll(expectedStatuses)
+          .hasSize(21);
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -65,9 +66,9 @@ class TableTest {
 
   @Test
   void resendStaysADuplicateWhileItCanHaveAnEffect() {
-    List<EncodedEvent> stale = createCards("stale", 1500);
-    nodes.writeRows(stale);
-    nodes.writeRows(createCards("current", 1500));
+    // The erasure rewrites a segment that has both rows of a key.
+    List<EncodedEvent> stale = createCards("stale", 10);
+    nodes.writeRows(Stream.concat(stale.stream(), createCards("current", 1500).stream()).toList());
     nodes.eraseCard("other");
     nodes.waitUntilErased();
     long resendMillis = stale.getFirst().getEventTime() + 140_000;
@@ -97,6 +98,10 @@ class TableTest {
     assertThat(nodes.readStatus("cards", "c-0")).isEqualTo("loaded");
     assertThat(nodes.readStatus("cards", "c-1")).isEqualTo("during");
     assertThat(nodes.readStatus("cards", "c-2")).isNull();
+    nodes.writeRows(createCards("filler", 1500).subList(3, 1500));
+    nodes.eraseCard("other");
+    nodes.waitUntilErased();
+    assertThat(nodes.readStatus("cards", "c-1")).as("after a rebuild").isEqualTo("during");
   }
 
   @Test
@@ -149,8 +154,7 @@ class TableTest {
   void erasedRowStaysErasedAndALowerVersionCanFollowIt() throws IOException {
     String card = "4111-forgotten-card";
     TopicOrigin origin = new TopicOrigin(5, 9, nodes.test.timeline.getWallMillis());
-    nodes.writeRows(
-        List.of(nodes.encodeCard(card, "open", origin), nodes.encodeLimit("c", "x", 9)));
+    nodes.writeRows(List.of(nodes.encodeCard(card, "open", origin)));
 
     nodes.eraseCard(card);
     assertThat(nodes.readStatus("cards", card)).isNull();
@@ -160,18 +164,20 @@ class TableTest {
     assertThat(KeySearch.findCopies(nodes.test.cluster, nodes.test.cluster.getMachines(), card))
         .isEmpty();
 
+    nodes.writeRows(List.of(nodes.encodeLimit("c", "erased", 9)));
     // Its batch waits for a day, so compaction meets the erased row first.
     nodes.test.runCommand(1, new AdminCommand.Erase("card", "c", false, 17, 4712));
     nodes.runSeconds(1);
     nodes.writeRows(
         IntStream.range(0, 3000)
-            .mapToObj(index -> nodes.encodeLimit("c", "version " + index, index - 3000))
+            .mapToObj(
+                index -> nodes.encodeLimit(index == 0 ? "c" : "filler", "version " + index, index))
             .toList());
     nodes.runSeconds(220);
     assertThat(nodes.countStoredRecords()).isLessThan(1000);
     nodes.eraseCard("other");
     nodes.waitUntilErased();
-    assertThat(nodes.readStatus("limits", "c")).isEqualTo("version 2999");
+    assertThat(nodes.readStatus("limits", "c")).isEqualTo("version 0");
   }
 
   @Test
