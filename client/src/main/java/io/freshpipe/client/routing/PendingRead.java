@@ -700,11 +700,9 @@ final class PendingRead {
     }
   }
 
-  /** A node of release 0.3.0 sends one message for both a null part and a failed one. */
+  /** The message of a null group is empty, unless one of its parts failed. */
   static boolean hasGroupError(Response.Failure failure) {
-    return failure.code() == ErrorCode.NULL_GROUP
-        && !failure.message().isEmpty()
-        && !failure.message().startsWith("the event has no group in view ");
+    return failure.code() == ErrorCode.NULL_GROUP && !failure.message().isEmpty();
   }
 
   /** Prepares the next attempts for a version that was promoted with other request fields. */

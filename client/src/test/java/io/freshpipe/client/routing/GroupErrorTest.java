@@ -11,8 +11,6 @@ final class GroupErrorTest {
   void onlyAMessageThatNamesAFailureIsAGroupError() {
     assertThat(hasGroupError("group_by part CAST(code AS BIGINT): invalid text")).isTrue();
     assertThat(hasGroupError("")).isFalse();
-    // The message of release 0.3.0.
-    assertThat(hasGroupError("the event has no group in view cards")).isFalse();
   }
 
   private static boolean hasGroupError(String message) {

@@ -11,16 +11,20 @@ import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
+import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.protocol.catalog.RekeyProgress.Phase;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.Stage;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -231,6 +235,39 @@ class RekeyHandoverTest {
     test.runCommand(1, new AdminCommand.SplitPartitions(2));
     test.waitUntil(() -> test.cluster.getNewestMetadata().getPartitionCount() == 2);
     test.timeline.runFor(40 * SECOND);
+
+    assertThat(readAmounts()).isEqualTo(List.of(2L, 1L));
+  }
+
+  /** A backup's metadata can be newer than its logs, and a restore keeps no staged record. */
+  @Test
+  void restoreRepeatsARekeyThatWasInItsHandover() {
+    startHandoverWithUncopiedEvent();
+    fixture.waitUntilPhase(Phase.RELEASING);
+    ClusterMetadata metadata = test.cluster.getNewestMetadata();
+    RestorePoint point =
+        new RestorePoint(null, metadata, List.of(), List.of(), test.timeline.getWallMillis(), null);
+
+    StreamSchema stream = point.createMetadata(metadata, 1).catalog().findStream(STREAM);
+
+    assertThat(stream.countWrittenKeys()).isEqualTo(2);
+    assertThat(stream.findKey(RekeyFixture.IP_ENTITY_ID).progress()).isNull();
+  }
+
+  @Test
+  void coldCopyFromTheHandoverKeepsEachEventOnce() throws IOException {
+    startHandoverWithUncopiedEvent();
+    writeEvent(2, Map.of());
+    test.timeline.runFor(SECOND);
+
+    test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+    for (SimulatedMachine machine : test.cluster.getMachines()) {
+      ControlPlane.markRestored(
+          machine.openFiles(), Instant.ofEpochMilli(test.timeline.getWallMillis()));
+    }
+    test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+    test.timeline.runFor(5 * SECOND);
+    client = test.connectClient();
 
     assertThat(readAmounts()).isEqualTo(List.of(2L, 1L));
   }
