@@ -9,7 +9,7 @@ for each record, and `latest` reads after each late position. Also, a call's tim
 | --- | --- | --- |
 | What is limited? | The records that wait for each leader (`DecisionAdmission`). A fraction of one admits the lowest ranks. | One limit for the client: a busy key's node would shed other keys' decisions. A rate: it does not bound the queue. |
 | What starts a limit? | A shed position. | A timeout: one partition with no quorum would limit its node's others, and shed decisions would not find a new leader. |
-| When is a shed event sent? | Once its leader is not limited, at two records for each admitted one, or at once if the node is idle. After 10 s, or at half of the buffer, regardless. | At once: a batched event costs 45% of a decision, so twice the capacity would leave a quarter of it for decisions. |
+| When is a shed event sent? | Once its leader is not limited, at a rate that follows its spare load, or at once if the node is idle. After 10 s, or at half of the buffer, regardless. | At once: a batched event costs 45% of a decision, so twice the capacity would leave a quarter of it for decisions. |
 | How is a key's order kept? | An admitted decision takes its keys' held records into its batch. | Whole events: their other keys would pull in nearly all. |
 | What follows a shed position? | One attempt on a replica that is not saturated, within the budget. | A `latest` read, which costs more than the position. |
 
@@ -27,3 +27,10 @@ Real nodes stall for 50 to 100 ms at a time. One stall shed hundreds of position
 
 With 80 fake clients, the first rule gave 0.38. Each client saw about one shed position a second, so its limit kept expiring. It now lasts while the node is saturated and the client sheds.
 Their held events then saturated the nodes again after the peak, until each client's batches followed its own decisions.
+
+## On a hundred machines
+
+With `--decide`, a decision's median was 68 ms with loops that were 60% loaded, and about 4% of the decisions were refused. Two rules of the client added to that. A position of over 100 ms lowered a limit, although its cause
+was transit and flushes. And one shed position set a client's limit to 1, where 1.5 records are pending on average. Both now apply only to a saturated node; otherwise a limit starts at 6. The gain was not measured.
+
+On a quiet machine, goodput fell to 57 to 80% for a moment, 2 to 4 s after a pause. Held events were the suspect: two for each admitted record add 90% to a node's load. Their rate now follows the node's spare load.

@@ -11,8 +11,8 @@ import io.freshpipe.protocol.message.Request;
  * only the client can make the excess cheap. See journal/client-overload.md.
  *
  * <p>A node has no limit until it sheds a position. The limit then falls with each shed position
- * and rises with each served one, and it ends a second after the last shed one, unless the node is
- * still saturated.
+ * and rises with each served one, and it ends a second after the last shed one, unless it still
+ * sheds decisions.
  */
 final class DecisionAdmission {
   private static final long LIMIT_LIFETIME_NANOS = SECOND;
@@ -27,8 +27,14 @@ final class DecisionAdmission {
   private static final double SATURATED_INCREASE = 0.03;
   private static final double INCREASE = 0.15;
 
-  /** The target for a decision with {@code write}. A limit rises only while half of it suffices. */
+  /**
+   * The target for a decision with {@code write}. On an unsaturated node, load is not why it is
+   * missed.
+   */
   private static final long MAX_ROUND_TRIP_NANOS = 100 * Scheduler.MILLISECOND;
+
+  /** A short stall must not make a client with few decisions shed those that overlap by chance. */
+  private static final double MIN_INITIAL_LIMIT = 6;
 
   /** Some decisions always reach a node, since only their answers can raise its limit. */
   private static final double MIN_LIMIT = 0.1;
@@ -85,17 +91,19 @@ final class DecisionAdmission {
 
   void recordServedPosition(int nodeId, boolean isSaturated, long sentAt, long now) {
     NodeLimit node = getLimit(nodeId);
-    if (now < node.endsAt) {
-      if (now - sentAt > MAX_ROUND_TRIP_NANOS) {
-        node.decrease(sentAt, now);
-      } else if (now - sentAt < MAX_ROUND_TRIP_NANOS / 2
-          && node.limit < 2 * node.pendingCount + 2) {
-        node.limit += (isSaturated ? SATURATED_INCREASE : INCREASE) * Math.min(1, node.limit);
-      }
-      // A client with few decisions sees few shed positions.
-      if (isSaturated) {
-        node.endsAt = Math.max(node.endsAt, node.refusedAt + LIMIT_LIFETIME_NANOS);
-      }
+    if (now >= node.endsAt) {
+      return;
+    }
+    boolean isLate = now - sentAt > MAX_ROUND_TRIP_NANOS;
+    if (isLate && isSaturated) {
+      node.decrease(sentAt, now);
+    } else if (node.limit < 2 * node.pendingCount + 2) {
+      node.limit += (isSaturated ? SATURATED_INCREASE : INCREASE) * Math.min(1, node.limit);
+    }
+    // A limit that works causes no shed position. A distant node is late with no overload.
+    if (isSaturated || !isLate) {
+      long extensionNanos = isSaturated ? LIMIT_LIFETIME_NANOS : LIMIT_LIFETIME_NANOS / 4;
+      node.endsAt = Math.max(node.endsAt, node.refusedAt + extensionNanos);
     }
   }
 
@@ -106,13 +114,16 @@ final class DecisionAdmission {
     }
   }
 
-  void recordShedPosition(int nodeId, long sentAt, long now) {
+  void recordShedPosition(int nodeId, boolean isSaturated, long sentAt, long now) {
     NodeLimit node = getLimit(nodeId);
     if (now >= node.endsAt) {
-      node.limit = Math.max(1, node.pendingCount / 2.0);
+      node.limit = Math.max(isSaturated ? 1 : MIN_INITIAL_LIMIT, node.pendingCount / 2.0);
       node.roundStartedAt = now;
       node.roundMinLimit = node.limit;
     } else {
+      if (isSaturated) {
+        node.limit = Math.min(node.limit, Math.max(1, node.pendingCount));
+      }
       node.decrease(sentAt, now);
     }
     node.endsAt = now + LIMIT_LIFETIME_NANOS;

@@ -121,6 +121,11 @@ final class Endpoint {
     return penalty == 0 || (penalty < RESPONSE_TIMEOUT_NANOS && isSaturated(now));
   }
 
+  /** Returns how much load the node can add before it is saturated. */
+  int getSparePercent(long now) {
+    return Math.max(0, SATURATED_LOAD_PERCENT - getLoadPercent(now));
+  }
+
   boolean isIdle(long now) {
     return getLoadPercent(now) < IDLE_LOAD_PERCENT;
   }

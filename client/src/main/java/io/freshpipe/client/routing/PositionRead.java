@@ -212,16 +212,11 @@ final class PositionRead {
       context.routing().observeVersion(nodeId, failure.metadataVersion());
     }
     ErrorCode error = response instanceof Response.Failure failure ? failure.code() : null;
+    boolean isSaturated = context.pool().getEndpoint(nodeId).isSaturated(now);
     if (position == Position.BEFORE_NEXT_WRITE && error == ErrorCode.THROTTLED) {
-      context.admission().recordShedPosition(nodeId, attempt.getSentAt(), now);
+      context.admission().recordShedPosition(nodeId, isSaturated, attempt.getSentAt(), now);
     } else if (position == Position.BEFORE_NEXT_WRITE && response instanceof Response.Context) {
-      context
-          .admission()
-          .recordServedPosition(
-              nodeId,
-              context.pool().getEndpoint(nodeId).isSaturated(now),
-              attempt.getSentAt(),
-              now);
+      context.admission().recordServedPosition(nodeId, isSaturated, attempt.getSentAt(), now);
     }
     if (error == ErrorCode.BEHIND) {
       selector.recordFailure(nodeId, read.getPartition(), now);

@@ -29,8 +29,11 @@ final class ShedRecords {
   private static final int BATCH_RECORD_COUNT = 64;
   private static final int URGENT_BATCH_RECORD_COUNT = 1024;
 
-  /** A batched record costs a node about half as much as a decision's. */
-  private static final int CREDIT_PER_DECISION_RECORD = 2;
+  /**
+   * Each admitted record lets one held record be sent for this much of its leader's spare load. A
+   * batched record costs about half as much as a decision's.
+   */
+  private static final double SPARE_PERCENT_PER_RECORD = 20;
 
   /** A batch that takes longer no longer holds back its leader's other partitions. */
   private static final long MAX_BATCH_NANOS = 100 * MILLISECOND;
@@ -51,7 +54,7 @@ final class ShedRecords {
 
   private static final class Leader {
     // The records that may be sent while the node is neither idle nor overloaded.
-    int credit;
+    double credit;
     long sentAt;
     @Nullable PendingRecord lastSentRecord;
 
@@ -97,8 +100,12 @@ final class ShedRecords {
     if (keysByPartition.isEmpty()) {
       return List.of();
     }
-    Leader leader = getLeader(leaderFinder.applyAsInt(record.getPartition()));
-    leader.credit = Math.min(BATCH_RECORD_COUNT, leader.credit + CREDIT_PER_DECISION_RECORD);
+    int leaderId = leaderFinder.applyAsInt(record.getPartition());
+    int sparePercent =
+        context.pool().getEndpoint(leaderId).getSparePercent(context.scheduler().getNow());
+    Leader leader = getLeader(leaderId);
+    leader.credit =
+        Math.min(BATCH_RECORD_COUNT, leader.credit + sparePercent / SPARE_PERCENT_PER_RECORD);
     Map<RecordKey, KeyRecords> keys = keysByPartition.get(record.getPartition());
     KeyRecords held = keys == null ? null : keys.remove(RecordKey.readFrom(record.getBytes()));
     return held == null ? List.of() : held.records();
@@ -158,7 +165,7 @@ final class ShedRecords {
     Endpoint endpoint = context.pool().getEndpoint(leaderId);
     return !context.admission().isLimited(leaderId, now)
         && (endpoint.isIdle(now)
-            || (!endpoint.isSaturated(now) && getLeader(leaderId).credit == BATCH_RECORD_COUNT));
+            || (!endpoint.isSaturated(now) && getLeader(leaderId).credit >= BATCH_RECORD_COUNT));
   }
 
   private Leader getLeader(int nodeId) {
