@@ -52,3 +52,18 @@ On twelve two-core machines at 1.5 times their load, together with the nodes' pa
   A failure or a stale answer on a node with spare capacity is not caused by load, so each other replica is asked once for free. Later rounds, and repeats on saturated nodes, are in the budget.
 - **A reserve of 256 requests.** Eighty clients spent it within half a second of an overload's start, which queued 1.5 s of work on each node. It is now 96, and a quarter of a second's reads.
 - **Treating 250 ms of silence as a failure.** A client with few requests saw each overloaded node as silent, and repeated its reads for free: 5.4 frames a decision. A saturated node now counts as slow for 3 s.
+
+## On a hundred machines
+
+A decision took 3.04 frames, and 2.0% were late beside a floor of 1.4%. But the quiet generators' p99 was 35 ms, against the floor's 22, and most of their late decisions took 50 to 56 ms.
+The guess was a budget that the generators' own stalls had drained. With such stalls and a longer tail, the model showed the same p99, and another cause:
+after a hedge had won, the other keys' answers waited up to 20 ms for the stalled node, as an optional third clock.
+
+| 100 nodes; each row adds to the last | decisions over 35 ms, with clients that stall for 2%; 15% of the time | hedges a decision |
+| --- | --- | --- |
+| before | 1.06%; 1.68% | 0.090; 0.190 |
+| No wait for a third clock after 15 ms, or for a tighter bound after 30 ms | 0.06%; 0.20% | 0.133; 0.212 |
+| `ClientStalls`: no hedge while three nodes are silent at once, or just after a late timer | 0.04%; 0.37% | 0.112; 0.161 |
+| A read is overdue 10 ms after the median, instead of 15 | 0.05%; 0.26% | 0.123; 0.202 |
+
+The first costs 90 ms of age at p99.9 (379 to 466 ms). The last took the late share from 0.17 to 0.001% on twelve nodes that stall for 10% of the time.

@@ -50,3 +50,11 @@ These runs lost 2 to 6 cores to steal time, and two of the three HTTP runs of ea
 At 37-66 µs to wake up, read and reply, the floor is 0.09-0.15 core, before JSON and the quorum of `latest` reads.
 
 Not built: moving producers' connections to a loop that polls once for each round of writes. Its estimated gain is 0.1 core.
+
+## With 80 clients
+
+On twelve machines, a client's thread spent 26% of its time on wake-ups, 15% on sending and 12% on receiving, with TLS. The rest was flat, and mostly cache misses: a client touches each node's state only 22 times a second.
+So [fewer frames](attempt-budget.md) are the main saving.
+
+In `ManyClientsModel`, lookups of nodes in hash maps were 23% of the routing core's time, and a chain of comparators repeated them. A table by node id, and one number for a replica's order, lowered a decision from 18.7 to 15.5 KB of allocation,
+with the fake nodes' share. Its time fell by about a tenth, on a machine whose noise was as large. What remains is spread: no method allocates over 11%.

@@ -16,6 +16,10 @@ import io.freshpipe.protocol.message.Request;
  */
 final class DecisionAdmission {
   private static final long LIMIT_LIFETIME_NANOS = SECOND;
+
+  /** Below this load, a node's shed positions were those of a stall. */
+  private static final int MIN_LIMITED_LOAD_PERCENT = 70;
+
   private static final double DECREASE = 0.7;
   private static final double MAX_DECREASE_SHARE = 0.15;
 
@@ -48,6 +52,7 @@ final class DecisionAdmission {
     double roundMinLimit;
 
     long endsAt;
+    long shedAt;
     long refusedAt;
 
     void decrease(long sentAt, long now) {
@@ -89,11 +94,17 @@ final class DecisionAdmission {
     }
   }
 
-  void recordServedPosition(int nodeId, boolean isSaturated, long sentAt, long now) {
+  void recordServedPosition(int nodeId, Endpoint endpoint, long sentAt, long now) {
     NodeLimit node = getLimit(nodeId);
     if (now >= node.endsAt) {
       return;
     }
+    if (endpoint.getLoadPercent(now) < MIN_LIMITED_LOAD_PERCENT
+        && now - node.shedAt > LIMIT_LIFETIME_NANOS / 4) {
+      node.endsAt = now;
+      return;
+    }
+    boolean isSaturated = endpoint.isSaturated(now);
     boolean isLate = now - sentAt > MAX_ROUND_TRIP_NANOS;
     if (isLate && isSaturated) {
       node.decrease(sentAt, now);
@@ -126,6 +137,7 @@ final class DecisionAdmission {
       }
       node.decrease(sentAt, now);
     }
+    node.shedAt = now;
     node.endsAt = now + LIMIT_LIFETIME_NANOS;
   }
 

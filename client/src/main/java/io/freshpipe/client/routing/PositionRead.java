@@ -213,10 +213,15 @@ final class PositionRead {
     }
     ErrorCode error = response instanceof Response.Failure failure ? failure.code() : null;
     boolean isSaturated = context.pool().getEndpoint(nodeId).isSaturated(now);
-    if (position == Position.BEFORE_NEXT_WRITE && error == ErrorCode.THROTTLED) {
+    // A position also expires while it waits for a slow commit.
+    boolean isShed = error == ErrorCode.THROTTLED && (now < deadline || isSaturated);
+    if (position == Position.BEFORE_NEXT_WRITE && isShed) {
       context.admission().recordShedPosition(nodeId, isSaturated, attempt.getSentAt(), now);
     } else if (position == Position.BEFORE_NEXT_WRITE && response instanceof Response.Context) {
-      context.admission().recordServedPosition(nodeId, isSaturated, attempt.getSentAt(), now);
+      context
+          .admission()
+          .recordServedPosition(
+              nodeId, context.pool().getEndpoint(nodeId), attempt.getSentAt(), now);
     }
     if (error == ErrorCode.BEHIND) {
       selector.recordFailure(nodeId, read.getPartition(), now);

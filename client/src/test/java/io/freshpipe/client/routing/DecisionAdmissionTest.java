@@ -65,6 +65,18 @@ class DecisionAdmissionTest {
   }
 
   @Test
+  void stallOfANodeWithSpareCapacityShedsNoLaterDecision() {
+    startClients(80);
+    // A commit is as slow as on separate machines.
+    cluster.responseDelayNanos = nodeId -> 70 * MILLISECOND;
+    runLoad(CAPACITY / 3, 1);
+    cluster.occupyNode(1, 60 * MILLISECOND);
+    runLoad(CAPACITY / 3, 1);
+
+    assertThat(runLoad(CAPACITY / 3, 1)).isGreaterThan(0.97 * CAPACITY / 3);
+  }
+
+  @Test
   void retriesDoNotOutlastAPause() {
     maxRetryCount = 2;
     startClients(4);
