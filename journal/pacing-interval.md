@@ -66,7 +66,8 @@ On 100 machines, the first law used 24 ms in 42% of the samples, 48 ms in 50% an
 - **Limits that are checked once in a turn lost their permits.** A backlog's bucket held 20 ms of them, so at 96 ms it seemed unused, and fell to its minimum.
   40,000 simulated late events took 25 s, and 1.6 s once the bucket grew with the interval; unpaced, they take 0.9. A follower's catch-up had the same flaw, by calculation.
 - **A backfill raises the load, and so paced itself.** A simulated import took 241 ms instead of 37. A WAL batch of 128 KiB is now flushed at once, which makes that 27.
-- **Relays dropped the round,** so from 150 nodes on producers did not follow it.
+- **Passing the round through relays gained nothing.** In `WriteRelayTest`, a producer sent 14 frames a second with it and 13 without, since it already waits for the first answer to its last frame. It was removed again.
+- **A fixed hysteresis let the interval alternate** between 24 and 48 ms in the simulator, where a doubling saved more than 0.12. A reverted halving now widens it.
 - **Removing the wait for a frame's first answer** made a large unpaced cluster's writes slower in `WritePathTest`, 64 ms against 49. It stays for nodes that name no round.
 
 `AcknowledgmentBatch`, the slicing of a round's appends and rarer housekeeping were not measured by themselves.

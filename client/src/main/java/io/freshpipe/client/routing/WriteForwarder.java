@@ -63,8 +63,7 @@ final class WriteForwarder {
           written.logAppendTime(),
           written.duplicates(),
           written.duplicateDetails(),
-          written.deferred(),
-          written.appendRound());
+          written.deferred());
     }
     return response instanceof Response.Failure failure
         ? new Response.Failure(

@@ -33,7 +33,7 @@ class WriteRelayTest {
   }
 
   @Test
-  void producersFollowTheRoundsOfBusyLeadersThroughTheirRelays() {
+  void relayedProducersOfBusyLeadersSendFewFramesAndNoProbes() {
     cluster.pacingIntervalNanos = 96_000_000;
 
     List<Long> latencies = writeForASecond(20, 3000);

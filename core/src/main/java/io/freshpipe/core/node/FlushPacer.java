@@ -31,7 +31,7 @@ final class FlushPacer {
   private static final long MAX_URGENT_INTERVAL_NANOS = 10 * MILLISECOND;
 
   private static final long MAX_UNPACED_INTERVAL_NANOS = 2 * MILLISECOND;
-  private static final long MAX_SYNC_WAIT_NANOS = 4 * MILLISECOND;
+  private static final long UNPACED_SYNC_WAIT_NANOS = 4 * MILLISECOND;
 
   /** Longer rounds start at three different times, by node, which divides the producers' bursts. */
   private static final long MAX_COMMON_ROUND_NANOS = 24 * MILLISECOND;
@@ -107,7 +107,7 @@ final class FlushPacer {
    */
   long updateDeadline(boolean hasUnflushedWork, long nowNanos) {
     if (isFlushing) {
-      return flushStartNanos + MAX_SYNC_WAIT_NANOS;
+      return computeSendDeadlineNanos();
     }
     if (!hasUnflushedWork) {
       regularDeadlineNanos = NO_DEADLINE;
@@ -155,8 +155,7 @@ final class FlushPacer {
    *     for which the frames do not wait
    */
   boolean isSendDue(int pendingBatchCount, long nowNanos) {
-    return isFlushing
-        && (pendingBatchCount != 1 || nowNanos - flushStartNanos >= MAX_SYNC_WAIT_NANOS);
+    return isFlushing && (pendingBatchCount != 1 || nowNanos >= computeSendDeadlineNanos());
   }
 
   void finishFlush(int frameCount) {
@@ -172,6 +171,11 @@ final class FlushPacer {
   /** Returns the least time from one round of {@code count} frames to the next. */
   long computeFrameIntervalNanos(int count) {
     return Math.min(MAX_URGENT_INTERVAL_NANOS, count * frameIntervalNanos);
+  }
+
+  /** Frames that miss their sync cost a commit another two flushes, which pacing makes rare. */
+  private long computeSendDeadlineNanos() {
+    return flushStartNanos + Math.max(UNPACED_SYNC_WAIT_NANOS, getRegularIntervalNanos() / 2);
   }
 
   /** Returns the time from {@code nanos} to the next multiple of a period in cluster time. */

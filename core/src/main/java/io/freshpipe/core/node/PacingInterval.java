@@ -29,6 +29,11 @@ final class PacingInterval {
   /** Exceeds the load that one doubling saves, or the interval would alternate. */
   private static final double HYSTERESIS = 0.12;
 
+  /** Where a doubling saves more, a halving is soon reverted. The next one then has this margin. */
+  private static final double WIDE_HYSTERESIS = 0.19;
+
+  private static final long REVERSAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** The load shows the effect of a change after this time. */
   private static final long MIN_RISE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
@@ -42,6 +47,8 @@ final class PacingInterval {
 
   private int doublingCount = -1;
   private long changedNanos;
+  private boolean hasFallen;
+  private double hysteresis = HYSTERESIS;
   private volatile long intervalNanos;
 
   /** The live records that the shard, and its whole node, store each second. */
@@ -60,7 +67,7 @@ final class PacingInterval {
       setDoublingCount(doublingCount + 1, nowNanos);
     } else if (elapsedNanos >= MIN_FALL_DELAY_NANOS
         && doublingCount >= 0
-        && load < computeThreshold(doublingCount, rates) - HYSTERESIS) {
+        && load < computeThreshold(doublingCount, rates) - hysteresis) {
       setDoublingCount(doublingCount - 1, nowNanos);
     }
   }
@@ -78,6 +85,10 @@ final class PacingInterval {
   }
 
   private void setDoublingCount(int count, long nowNanos) {
+    boolean isReversal =
+        hasFallen && count > doublingCount && nowNanos - changedNanos < REVERSAL_NANOS;
+    hysteresis = isReversal ? WIDE_HYSTERESIS : HYSTERESIS;
+    hasFallen = count < doublingCount;
     doublingCount = count;
     changedNanos = nowNanos;
     intervalNanos = count < 0 ? 0 : MIN_NANOS << count;

@@ -159,6 +159,11 @@ public final class Shard {
     return context.getReplication().getPacingIntervalNanos();
   }
 
+  /** Returns whether the frames of a flush wait for its sync. */
+  public boolean isAwaitingSync() {
+    return context.getReplication().getPacer().isFlushing();
+  }
+
   /** Returns the share of time in which the loop is awake. Any thread may call this. */
   public double getLoopLoad() {
     return context.getReplication().getLoopLoad().getLoad();

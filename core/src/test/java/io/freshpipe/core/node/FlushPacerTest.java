@@ -36,6 +36,15 @@ class FlushPacerTest {
   }
 
   @Test
+  void pacedFramesWaitForTheirSyncForHalfOfTheTimeToTheNextFlush() {
+    pacer.setInterval(96 * MILLISECOND, 0);
+    pacer.startFlush(0);
+
+    assertThat(pacer.isSendDue(1, 15 * MILLISECOND)).isFalse();
+    assertThat(pacer.isSendDue(1, 16 * MILLISECOND)).isTrue();
+  }
+
+  @Test
   void flushIntervalGrowsWithTheFrameCountUpToATick() {
     assertThat(measureFlushInterval(0)).isZero();
     assertThat(measureFlushInterval(2)).isPositive().isLessThan(measureFlushInterval(6));

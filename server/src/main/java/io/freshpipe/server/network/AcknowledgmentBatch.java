@@ -12,18 +12,24 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a paced node's acknowledgments to one connection share a frame. A frame's writes commit at
- * different times, since their partitions have different followers and shards. An acknowledgment
- * waits for the connection's other writes, for any other response, or for an eighth of the pacing
- * interval. Only the connection's loop may call this.
+ * Lets the acknowledgments to one connection share a frame with its next response. Only the
+ * connection's loop may call this.
+ *
+ * <p>A frame's writes commit at different times, since their partitions have different followers
+ * and shards. So a paced node's acknowledgment waits for the other writes, for up to an eighth of
+ * the pacing interval. That of a decision's write waits briefly for the answer at its position.
  */
 final class AcknowledgmentBatch implements BiConsumer<Request, Consumer<Response>> {
   private static final int DELAYS_PER_INTERVAL = 8;
+
+  /** The client can ask another replica for a slow position only once it has the offset. */
+  private static final long MAX_ANSWER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
   private final NodeLoop loop;
   private final BiConsumer<Request, Consumer<Response>> handler;
   private final List<Runnable> heldReplies = new ArrayList<>();
   private int pendingWriteCount;
+  private int pendingPositionCount;
   private @Nullable Future<?> timer;
 
   AcknowledgmentBatch(NodeLoop loop, BiConsumer<Request, Consumer<Response>> handler) {
@@ -34,18 +40,34 @@ final class AcknowledgmentBatch implements BiConsumer<Request, Consumer<Response
   @Override
   public void accept(Request request, Consumer<Response> reply) {
     int writeCount = request instanceof Request.Write ? 1 : 0;
+    int positionCount = request instanceof Request.Read read && read.isBeforeEvent() ? 1 : 0;
+    boolean isDecision = request instanceof Request.Write write && write.isDecision();
     pendingWriteCount += writeCount;
+    pendingPositionCount += positionCount;
     handler.accept(
         request,
         response -> {
           pendingWriteCount -= writeCount;
-          addResponse(response, reply);
+          pendingPositionCount -= positionCount;
+          addResponse(response, computeDelayNanos(response, isDecision), reply);
         });
   }
 
-  private void addResponse(Response response, Consumer<Response> reply) {
-    AppendRound round = response instanceof Response.Written written ? written.appendRound() : null;
-    if (round == null || pendingWriteCount == 0) {
+  private long computeDelayNanos(Response response, boolean isDecision) {
+    if (!(response instanceof Response.Written written)) {
+      return 0;
+    }
+    if (isDecision) {
+      return pendingPositionCount == 0 ? 0 : MAX_ANSWER_DELAY_NANOS;
+    }
+    AppendRound round = written.appendRound();
+    return round == null || pendingWriteCount == 0
+        ? 0
+        : round.intervalNanos() / DELAYS_PER_INTERVAL;
+  }
+
+  private void addResponse(Response response, long delayNanos, Consumer<Response> reply) {
+    if (delayNanos == 0) {
       releaseReplies();
       reply.accept(response);
       return;
@@ -55,9 +77,7 @@ final class AcknowledgmentBatch implements BiConsumer<Request, Consumer<Response
       timer =
           loop.getEventLoop()
               .schedule(
-                  () -> loop.runGuarded(this::releaseReplies),
-                  round.intervalNanos() / DELAYS_PER_INTERVAL,
-                  TimeUnit.NANOSECONDS);
+                  () -> loop.runGuarded(this::releaseReplies), delayNanos, TimeUnit.NANOSECONDS);
     }
   }
 

@@ -186,8 +186,15 @@ public final class ShardLoops {
   private NodeLoop createLoop(ShardId shard) {
     EventLoopGroup group =
         Sockets.createEventLoops(
-            getThreadName(shard), 1, () -> computePollIntervalNanos(shard.index()));
+            getThreadName(shard), 1, () -> computeShardPollIntervalNanos(shard.index()));
     return new NodeLoop(group.next(), clock, FatalErrors::haltProcess);
+  }
+
+  /** The end of a sync would not wake a loop that sleeps between two polls. */
+  private long computeShardPollIntervalNanos(int shardIndex) {
+    return shards.isEmpty() || shards.get(shardIndex).isAwaitingSync()
+        ? 0
+        : computePollIntervalNanos(shardIndex);
   }
 
   /** With a separate loop for connections, a read waits for three polls, so each is shorter. */

@@ -3,7 +3,9 @@ package io.freshpipe.server.network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.protocol.message.AppendRound;
+import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.HistoryId;
+import io.freshpipe.protocol.message.ReadEvent;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -22,13 +24,14 @@ class AcknowledgmentBatchTest {
   private final List<Consumer<Response>> replies = new ArrayList<>();
   private final List<Long> answeredIds = new ArrayList<>();
 
+  private final AcknowledgmentBatch batch =
+      new AcknowledgmentBatch(
+          new NodeLoop(channel.eventLoop(), new NodeLoopOrderTest.ManualClock(), _ -> {}),
+          (_, reply) -> replies.add(reply));
+
   @BeforeEach
   void sendThreeWrites() {
     channel.freezeTime();
-    AcknowledgmentBatch batch =
-        new AcknowledgmentBatch(
-            new NodeLoop(channel.eventLoop(), new NodeLoopOrderTest.ManualClock(), _ -> {}),
-            (_, reply) -> replies.add(reply));
     for (int id = 0; id < 3; id++) {
       batch.accept(
           new Request.Write(id, id, 0, HistoryId.INITIAL, false, new byte[0]),
@@ -65,6 +68,52 @@ class AcknowledgmentBatchTest {
     acknowledgeWrite(1, null);
 
     assertThat(answeredIds).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void decisionsAcknowledgmentLeavesWithItsAnswer() {
+    sendDecision();
+    acknowledgeWrite(4, null);
+    assertThat(answeredIds).isEmpty();
+
+    replies.get(3).accept(new Response.Failure(3, ErrorCode.BEHIND, 0, 0, ""));
+
+    assertThat(answeredIds).containsExactly(4L, 3L);
+  }
+
+  @Test
+  void slowAnswerDelaysADecisionsAcknowledgmentByEightMilliseconds() {
+    sendDecision();
+    acknowledgeWrite(4, null);
+
+    advanceMillis(8);
+
+    assertThat(answeredIds).containsExactly(4L);
+  }
+
+  /** Sends a position's read with id 3, and its write with id 4. */
+  private void sendDecision() {
+    ReadEvent event = new ReadEvent(new byte[0], ReadEvent.Position.BEFORE_NEXT_WRITE);
+    List.of(
+            new Request.Read(3, 0, "card", 1, new byte[1], 0, false, 0).withEvent(event),
+            new Request.Write(
+                4,
+                0,
+                0,
+                HistoryId.INITIAL,
+                false,
+                new byte[0],
+                false,
+                false,
+                List.of(),
+                0,
+                1,
+                true,
+                0,
+                List.of(),
+                List.of()))
+        .forEach(
+            request -> batch.accept(request, response -> answeredIds.add(response.requestId())));
   }
 
   private void acknowledgeWrite(int id, AppendRound round) {
