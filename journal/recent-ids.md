@@ -46,3 +46,9 @@ At equal speed, ids cost 55 to 63% less. That is about 4% of the nodes' CPU time
 | Pass a record's bytes from frame to WAL as slices | All copies of those bytes take about 1% of the event loop's samples. A slice would keep its whole frame in the heap until the seal. |
 | Look up late events on the event loop, to save the wake-up | Lookups take 2% of the nodes' CPU time. On day 35 most read a filter page from the disk, so they must stay on workers. |
 | Cheaper folds | Projection takes 6% of the loop, and chain appends 12%. Half of the latter is cache misses that already overlap. |
+| Start a late write's lookup on its arrival, so that it joins its round's entry | Its own entry takes about 1% of the leader's loop, and as much on followers. A write would then be in two stages at once, each of which can fail or defer it. |
+
+## Visits of an idle table
+
+Housekeeping visited each replica's history and ids every 100 ms, and missed the cache each time. On 100 machines that was 2.4% of the loop. A complete replica under unchanged metadata is now visited every 0.4 s.
+All of the log's housekeeping fell from 3.4% to 2.3% of the loop, in one profile each at load factor 1.5, beside 5.7% and 5.6% for projection.
