@@ -19,6 +19,7 @@ import io.freshpipe.core.objects.TailPins;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.MemoryObjectStore;
 import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
@@ -363,7 +364,11 @@ class BackupRepairTest {
     ObjectStorage storage = new ObjectStorage(new MemoryObjectStore(), 900_000, true);
     SlowStore store = new SlowStore(storage.store(), () -> {});
     try (StoreFixture original = new StoreFixture(seed, 3, storage, null)) {
+      // Without offers from this leader, the followers seal at offsets of their own.
+      SimulatedProcess leader = original.findLeader();
+      leader.setWorkersStalled(WorkClass.SEALING, true);
       original.writeEvents(60);
+      leader.setWorkersStalled(WorkClass.SEALING, false);
       original.runSeconds(3);
       String id = store.tryBackup(original.test.cluster, List.of(), 8);
       original.getMachine(original.findLeader().getNodeId()).killProcess();
