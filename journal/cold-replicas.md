@@ -22,6 +22,8 @@ Rows loaded from disk for 300 reads of different keys, in `ColdReplicaTest`:
 | After a promotion, with memory for about 1.5 versions | 144 | at most 3 |
 | One of three nodes has restarted, and is the client's first choice | 297 | at most 4 |
 
+On 100 machines with the live keys, the 10 s of a card promotion then had 1.36% late decisions, beside 0.73% for a hedged echo. That is one run, which also had the pacing interval.
+
 ## Options
 
 | option | why not |

@@ -9,7 +9,7 @@ Each detector compared one node with one follower, and all of a node's groups ac
 
 | rule | before | after |
 | --- | --- | --- |
-| Heartbeats carry a node's spare leaderships: half of its replicas, less those that it leads. It has none while its loop is over 90% busy, or for 5 s after a slow lookup. A transfer for round trips or lookups needs one, and reserves it. | With two slow nodes of four, the others led 30 of their 45 replicas on average. | 23 at most. |
+| Heartbeats carry a node's spare leaderships: half of its replicas, less those that it leads. It has none while its loop is over 80% busy, or for 5 s after a slow lookup. A transfer for round trips or lookups needs one, and reserves it. | With two slow nodes of four, the others led 30 of their 45 replicas on average. | 23 at most. |
 | If the node's own loop explains its round trips, the reason is `OVERLOAD`. It gives up a tenth of its share each second, and stops when it recovers. | All 20 leaderships left in one tick. | Two each second. |
 | A sync does not count as pending while the loop is late, since its result waits in the loop's queue. | A stall of 400 ms was a slow disk. | It is not. |
 | A round trip omits the time for which the peer's pacing held the echo back, and each timeout of silence adds the peer's interval. | A lightly loaded node would see its paced peers as its own slow link, and hand its leaderships to them. | |
@@ -19,8 +19,15 @@ The figures are from the simulator (`OverloadedLeaderTest`). A shutdown, a stall
 ## Saturation with short round trips
 
 In the [reproduction of a write stall](write-stall-after-crash.md), a saturated node kept its leaderships, since the shortest round trip of each window was short. It then won half of the crashed node's too.
-So heartbeats also carry the loop's load. A node that is over 90% busy for 3 s yields to a follower that is 15 points less busy, also in a pair, and campaigns after it.
+So heartbeats also carry the loop's load. A node that is over 80% busy for 3 s yields to a follower that is 20 points less busy, also in a pair, and campaigns after it.
 It then has no spare capacity for 30 s, or a busy key's partition would move back and forth.
+
+The first thresholds were 90% and 15 points. At full size, the nodes with the most steal time then stayed at 80 to 84%, beside a mean of 58%, and kept their leaderships.
+With `--decide`, which overloaded all nodes, those thresholds made 1,027 transfers in 210 s. The present ones were not run at full size.
+
+## At full size
+
+With the first four rules and the [pacing interval](pacing-interval.md), one run on 100 machines had 66 transfers for a slow link, disk or lookup, instead of 3,130. The two were not measured apart.
 
 ## What failed
 

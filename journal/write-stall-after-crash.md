@@ -15,7 +15,18 @@ Node 1 had one CPU, of which a real-time process took 55%. Its slowest write too
 
 ## Change
 
-Beyond 50 ms of lateness, a slice grows by a sixteenth of the excess, up to 25 ms more. In `NodeLoopTest`, with polls of 5 ms and frames that need half of the loop, the queue then stays under 200 ms.
+Beyond 100 ms of lateness, a slice grows by a sixteenth of the excess, up to 25 ms more. In `NodeLoopTest`, with polls of 5 ms and frames that need half of the loop, the queue then stays under 200 ms.
+
+That set-up then ran with the pacing interval, 62% of node 1's CPU taken, and node 3 down for 24 s. The slices grew from 50 ms on. Each figure is one run's slowest acknowledgment, in s.
+
+| build | on a quiet host | on a busy host |
+| --- | --- | --- |
+| before | 3.5 | 11.8; 24.9 with 65% taken |
+| longer slices | 2.0; 2.6 | 2.7 |
+| also [leaderships off a saturated loop](leadership-under-load.md#saturation-with-short-round-trips) | 2.4; 2.5; 2.0 | |
+
+The second change has no measured gain here. Two seconds remain, while node 1 takes part in 60 elections and changes of voters with a third of a core.
+Two later runs at full size, with the pacing interval, had no stall; their slowest writes took 2.1 and 1.9 s.
 
 ## Wrong guesses
 

@@ -7,11 +7,11 @@ import java.util.concurrent.TimeUnit;
  * under overload. See journal/leadership-under-load.md.
  */
 final class LeadershipCapacity {
-  /** Pacing holds a loop's load below this for as long as it can. */
-  private static final int SATURATED_PERCENT = 90;
+  /** Pacing has its longest interval from 70% on, so above this it can lower the load no more. */
+  private static final int SATURATED_PERCENT = 80;
 
   /** Smaller differences between two loops are noise, or would be reversed by a few transfers. */
-  private static final int MIN_DIFFERENCE_PERCENT = 15;
+  private static final int MIN_DIFFERENCE_PERCENT = 20;
 
   /** A shorter saturation is a burst, or the end of a stall. */
   private static final long MIN_SATURATION_NANOS = TimeUnit.SECONDS.toNanos(3);

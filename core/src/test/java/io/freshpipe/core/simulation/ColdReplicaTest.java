@@ -106,6 +106,29 @@ final class ColdReplicaTest {
     assertThat(countLeaderships(1)).isEqualTo(PARTITION_COUNT / 3);
   }
 
+  @Test
+  void restartedNodeDoesNotLeadBeforeItsBusyRowsAreLoaded() {
+    startCluster(1 << 30);
+    test.cluster.getMachines().getFirst().killProcess();
+    for (int i = 0; i < 20; i++) {
+      test.writeEvents(
+          client,
+          "payments",
+          IntStream.range(0, 300).mapToObj(card -> createEvent("c" + card % 60)).toList());
+    }
+    test.cluster.getMachines().getFirst().startProcess();
+    SimulatedProcess restarted = test.cluster.findProcess(1);
+    restarted.setWorkersStalled(WorkClass.SEALING, true);
+    test.timeline.runFor(8 * SECOND);
+    assertThat(restarted.getNode().findUnreadyReason()).isNull();
+    assertThat(countLeaderships(1)).isZero();
+
+    restarted.setWorkersStalled(WorkClass.SEALING, false);
+    test.timeline.runFor(4 * SECOND);
+
+    assertThat(countLeaderships(1)).isEqualTo(PARTITION_COUNT / 3);
+  }
+
   private void startCluster(long memoryLimitBytes) {
     test =
         new DirectedCluster(
@@ -123,21 +146,23 @@ final class ColdReplicaTest {
     client = test.connectClient();
     while (eventCount < CARD_COUNT) {
       test.writeEvents(
-          client, "payments", IntStream.range(0, 100).mapToObj(_ -> createEvent()).toList());
+          client,
+          "payments",
+          IntStream.range(0, 100).mapToObj(_ -> createEvent("c" + (eventCount + 1))).toList());
       test.timeline.runFor(100 * MILLISECOND);
     }
     // All updates are then merged into bases.
     test.timeline.runFor(30 * SECOND);
   }
 
-  private Map<String, Object> createEvent() {
+  private Map<String, Object> createEvent(String card) {
     return Map.of(
         "event_id",
         ++eventCount,
         "event_time",
         test.timeline.getWallMillis(),
         "card",
-        "c" + eventCount,
+        card,
         "note",
         "n".repeat(400));
   }

@@ -168,7 +168,8 @@ final class FeatureGroupsTest {
     writeEvents(12_000, "x".repeat(200));
     getMachine().killProcess();
     getMachine().startProcess();
-    test.waitUntil(() -> isGroupServed(1));
+    // Only the next housekeeping would warm the active rows, and the other fold can end before it.
+    test.waitUntil(() -> NodeInspector.getRowStores(getNode()).collectStatistics().baseBytes() > 0);
     getMachine().getProcess().setWorkersStalled(WorkClass.RECOVERY, true);
     test.timeline.runFor(SECOND);
     assertThat(isGroupServed(2)).isFalse();

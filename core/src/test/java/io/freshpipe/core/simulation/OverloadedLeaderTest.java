@@ -53,7 +53,7 @@ final class OverloadedLeaderTest {
     try (DirectedCluster test = new DirectedCluster(3, PARTITION_COUNT)) {
       test.timeline.runFor(5 * SECOND);
 
-      setLoopLoads(test, 1, 0.88, 0.88);
+      setLoopLoads(test, 0.9, 0.78, 0.78);
       test.timeline.runFor(20 * SECOND);
       assertThat(countLeaderships(test, 1)).isEqualTo(20);
 

@@ -34,11 +34,13 @@ public final class NodeLoop implements Executor {
   private static final double EQUAL_SHARE_LATENESS_NANOS = 50e6;
 
   /**
-   * A poll of many clients' sockets can take several times {@link #MAX_SLICE_NANOS}. So beyond that
+   * A poll of many clients' sockets can take several times {@link #MAX_SLICE_NANOS}. So beyond this
    * lateness, a slice grows further, until the queue stops growing. See
    * journal/write-stall-after-crash.md.
    */
-  private static final double LATENESS_PER_SLICE_EXTENSION = 16;
+  private static final long EXTENSION_LATENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final int LATENESS_PER_SLICE_EXTENSION = 16;
 
   private static final long MAX_SLICE_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
@@ -246,10 +248,9 @@ public final class NodeLoop implements Executor {
   }
 
   private static long computeSliceNanos(long latenessNanos) {
-    double extensionNanos =
-        (latenessNanos - EQUAL_SHARE_LATENESS_NANOS) / LATENESS_PER_SLICE_EXTENSION;
+    long extensionNanos = (latenessNanos - EXTENSION_LATENESS_NANOS) / LATENESS_PER_SLICE_EXTENSION;
     return Math.clamp(latenessNanos / 2, MIN_SLICE_NANOS, MAX_SLICE_NANOS)
-        + Math.clamp((long) extensionNanos, 0, MAX_SLICE_EXTENSION_NANOS);
+        + Math.clamp(extensionNanos, 0, MAX_SLICE_EXTENSION_NANOS);
   }
 
   private long getNextDeadlineNanos() {
