@@ -81,8 +81,21 @@ class RekeyIntegrationTest {
       fixture.getCluster().killNode(2);
       fixture.runSuccessfully("apply", file, "--max-rate", "1000000", "--wait");
       fixture.runSuccessfully(
-          "training-set", "payments", "--view", "amounts", "--output", output.toString());
-      assertRowsEqualRecomputation(output);
+          "training-set",
+          "payments",
+          "--view",
+          "amounts",
+          "--order",
+          "event_time",
+          "--output",
+          output.toString());
+      assertRowsEqualRecomputation(output, "true", events.size());
+      // By default, an imported event's row omits the live events that were accepted a day late.
+      Path defaultOutput = directory.resolve("default.parquet");
+      fixture.runSuccessfully(
+          "training-set", "payments", "--view", "amounts", "--output", defaultOutput.toString());
+      assertRowsEqualRecomputation(
+          defaultOutput, "substring(event_id, 3)::INT NOT BETWEEN 2000 AND 2399", 2200);
       assertThat(fixture.writePayments(createEvents(200))).isSubsetOf("ACCEPTED", "DUPLICATE");
 
       JsonNode answer =
@@ -190,21 +203,22 @@ class RekeyIntegrationTest {
     return String.join("\n", lines);
   }
 
-  private void assertRowsEqualRecomputation(Path file) throws Exception {
+  private void assertRowsEqualRecomputation(Path file, String condition, int expectedCount)
+      throws Exception {
     String sql =
         """
         SELECT count(*), count(*) FILTER (is_equal) FROM (
           SELECT if(amount IS NULL, amounts__payment_count IS NULL,
             amounts__payment_count = count(*) OVER earlier
               AND amounts__last_card IS NOT DISTINCT FROM last_value(card_id IGNORE NULLS) OVER earlier) AS is_equal
-          FROM '%s'
+          FROM '%s' WHERE %s
           WINDOW earlier AS (PARTITION BY amount ORDER BY event_time ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING))
         """
-            .formatted(file);
+            .formatted(file, condition);
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         ResultSet counts = connection.createStatement().executeQuery(sql)) {
       counts.next();
-      assertThat(List.of(counts.getInt(1), counts.getInt(2))).containsOnly(events.size());
+      assertThat(List.of(counts.getInt(1), counts.getInt(2))).containsOnly(expectedCount);
     }
   }
 }
