@@ -8,6 +8,7 @@ import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadStatus;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,23 @@ class BusyNodesTest {
         .hasSize(DECISION_COUNT)
         .allMatch(decision -> decision.getStatus() == ReadStatus.FRESH);
     assertThat(clockRequestCount).isLessThan(readCount / 2);
+  }
+
+  @Test
+  void otherDecisionsAnswersAreTheReadingsForASingleKey() {
+    cluster.responseDelayNanos = nodeId -> 4 * MILLISECOND + random.nextLong(4 * MILLISECOND);
+    for (int i = 0; i < DECISION_COUNT; i++) {
+      List<KeyRead> reads = List.of(drawKey());
+      client.schedule(
+          random.nextLong(10 * Scheduler.SECOND),
+          () -> client.core.read(reads, ReadOptions.DEFAULT, decisions::add));
+    }
+    cluster.runFor(12_000);
+
+    assertThat(decisions)
+        .hasSize(DECISION_COUNT)
+        .allMatch(decision -> decision.getStatus() == ReadStatus.FRESH);
+    assertThat(Arrays.stream(cluster.clockRequestCounts).sum()).isLessThan(DECISION_COUNT * 7 / 10);
   }
 
   private KeyRead drawKey() {

@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * When the client accepts an answer by the peers' clocks, and when it repeats the read as latest.
@@ -140,8 +142,13 @@ class ClockReadingsTest {
     assertThat(readKey(16).status()).isEqualTo(ReadStatus.FRESH);
   }
 
-  @Test
-  void freshAnswerIsVerifiedAfterTheGracePeriod() {
+  /** On one machine, no earlier reading verifies the fresh answer. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void freshAnswerIsVerifiedAfterTheGracePeriod(boolean isOneMachine) {
+    if (isOneMachine) {
+      cluster.nodes.forEach(each -> each.machineId = 1);
+    }
     node.bound = 3 * SECOND;
     node.beforeRead = () -> node.isPaused = true;
     peers.get(0).delay = 60 * MILLISECOND;
