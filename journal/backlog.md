@@ -62,3 +62,15 @@ The recent rate counts only unmarked events. So a rare burst never raises it, wh
 | 2, saturated | after | 9%; 201 ms | 74%; 1,004 ms |
 
 Each row is one run. In the last, the nodes were still overloaded from their cold start during the small requests, of which no event is marked.
+
+**The cost is the large request's own time,** since the limit starts low. On an idle cluster with three CPUs in all, these are three or four HTTP requests each, in ms:
+
+| events | 0.4.0 | paced |
+| --- | --- | --- |
+| 500 | 15 to 29 | 12 to 19 |
+| 2,000, without pauses | 70 to 98 | 90 to 121 |
+| 10,000 | 131 to 293 | 632 to 942 |
+| 50,000 | 845 to 1,321 | 1,890 to 2,065 |
+| 50,000, without pauses | 1,023 to 1,559 | 2,087 to 2,831 |
+
+A leader could skip the pacing while it answers no reads. But clients that prefer a zone read only from its followers, whose loops the burst would delay. Not built.
