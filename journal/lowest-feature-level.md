@@ -24,3 +24,6 @@ The metadata keeps its stored level until the first delta after a full stop, whi
 The tests of records that only level 3 wrote are gone, and the archives cover their reading.
 
 With real processes, a 0.5.0 node beside two of 0.4.0 at level 3 stayed unready, and named both remedies. Release 0.4.0 then started on its data, and finalized the upgrade.
+
+The `upgrade` drill with `--previous-checkout` went from 0.4.0 to this release, back, and forward again, under the Java client of 0.4.0 at load factor 0.1. Its checker found no violation in 649,434 events, and no write was refused.
+It failed its expectation that every decision is fresh: 1,775 of 129,050 were late, also without a fault, on three CPUs that ran other tests meanwhile. It has not run on quiet CPUs.
