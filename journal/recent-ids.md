@@ -39,6 +39,9 @@ These are ns an event, on all three nodes, from one profile each. The later buil
 
 At equal speed, ids cost 55 to 63% less. That is about 4% of the nodes' CPU time, and 3% of the event loop's. A follower without an index has 28 bytes for each id instead of about 43.
 
+In one run, a node was killed while each of six partitions had about 300,000 ids. No acknowledgment took over 543 ms, and the checker found no violation in 2.5 million.
+Elections were not measured at the largest tables, of 1.5 million ids.
+
 ## Not done
 
 | idea | measurement at load factor 4 |
