@@ -56,11 +56,44 @@ Twelve two-core machines with 80 clients and 20 producers at factor 1.5; one run
 
 On 100 machines, the first law used 24 ms in 42% of the samples, 48 ms in 50% and 96 ms in 5%.
 
+## Shards
+
+Factor 28 on 21 cores, with the first law; one run each on a quiet machine. Three shards save a seventh of the CPU time, partly through slower replays, but have no room for more load. So the default stays.
+
+| shards a node | cores; of which loops | a loop's load | context age p99.9, ms | not fresh | replay |
+| --- | --- | --- | --- | --- | --- |
+| 6, the default | 15.5; 8.6 | 0.6 | 117 | 156 | 5.0x |
+| 3 | 13.4; 7.3 | 0.8 | 278 | 3 | 3.7x |
+
+On six cores, factor 6 held, with an age p99.9 of 96 ms. At factor 8 the one loop had a load of 0.89, and 5% of decisions were late. What remains there is each record's work.
+
+## Decisions with `write`
+
+On 100 machines, 29% were late, with a median of 68 ms. By count, the chain has four transits of 3 to 5 ms, two waits of about 5 ms for an urgent flush, two syncs, and five passes through a loop's queue. Three changes followed:
+
+| flaw | change |
+| --- | --- |
+| Frames left 4 ms into a sync, without the durable index. The leader's readable index then needed two more flushes. | They wait for half of the time to the next regular flush. |
+| The end of a sync did not wake a loop that slept between two polls. | It does not sleep while frames wait. |
+| The acknowledgment and the answer were two packets: a node sent 3,100 a second for 2,200 received. | The acknowledgment waits up to 8 ms for the answer. |
+
+An urgent flush every 5 ms instead of 10 would gain about 4 ms by calculation, but double the peer frames of a loop with a load of 0.7 or more. It was not tried.
+
+Afterwards, on twelve machines, the median was 51 ms, a node sent as many packets to clients as it received, and hedges won for 7% of the decisions instead of 10%.
+The machines differed, so this is not the changes' own gain. **The target of 0.1% is missed:** 4 to 6% were late in the calmest 20 s, and 21% in all, beside two nodes that lost 1.4 and 0.7 of their cores to the hypervisor.
+
+| next step | why |
+| --- | --- |
+| Time each wait of the chain on the node. | The figures above are counted, not measured. |
+| Answer a position at the commit index, and send entries before the leader's sync. | The two syncs would overlap. That changes the rule that a follower must know of a served offset's commit, so it needs the simulator. |
+| Count a late timer as load. | Steal time counts only in proportion to the loop's CPU time, so a virtual CPU that wakes late adds little. |
+| Leave a starved leader sooner. | A decision's write cannot be hedged, so each of its three leaders' stalls makes it late. |
+
 ## Wrong guesses
 
 - **The load alone cannot tell a light node from a busy one.** Unpaced, `card-only.yaml` has a load of 0.54 and the nominal load 0.71, but the first law held both at 12 ms.
-  That saved the first 39% of its CPU time, and raised its send-to-visible p99.9 from 24 to 41 ms. A node with few records now has higher thresholds.
-- **A decision with `write` at factor 1 took 12.9 ms at the median instead of 5.9,** since the interval stayed at 24 ms with a load of 0.41. That interval now ends at 0.43.
+  That saved the first 39% of its CPU time, and raised its send-to-visible p99.9 from 24 to 41 ms. A node with few records now has higher thresholds, and a later run had 10.7 ms.
+- **A decision with `write` at factor 1 took 12.9 ms at the median instead of 5.9,** since the interval stayed at 24 ms with a load of 0.41. That interval now ends at 0.43, and a later run had 6.8 ms at 12.
 - **A cap of 8,192 records in an interval was too high.** At factor 28 on 21 cores, shards with a load of 0.6 took 48 ms, and context age p99.9 was 117 ms. The threshold now rises with the records.
 - **The first load omitted steal time.** A node that lost 0.73 of its two cores reported 0.55, like its peers.
 - **Limits that are checked once in a turn lost their permits.** A backlog's bucket held 20 ms of them, so at 96 ms it seemed unused, and fell to its minimum.
@@ -69,6 +102,8 @@ On 100 machines, the first law used 24 ms in 42% of the samples, 48 ms in 50% an
 - **Passing the round through relays gained nothing.** In `WriteRelayTest`, a producer sent 14 frames a second with it and 13 without, since it already waits for the first answer to its last frame. It was removed again.
 - **A fixed hysteresis let the interval alternate** between 24 and 48 ms in the simulator, where a doubling saved more than 0.12. A reverted halving now widens it.
 - **Removing the wait for a frame's first answer** made a large unpaced cluster's writes slower in `WritePathTest`, 64 ms against 49. It stays for nodes that name no round.
+
+**Huge pages for the code cache and `malloc`** gained nothing at factor 4: 3.32 cores against 3.33, in one run each.
 
 `AcknowledgmentBatch`, the slicing of a round's appends and rarer housekeeping were not measured by themselves.
 
