@@ -16,3 +16,14 @@ A scorer without the Java client sends each decision to one node, which parses i
 | Whose token? | The sidecar's. | A caller's token would need a client for each token. |
 
 It has no gRPC port.
+
+## Cost
+
+A Python program sent 300 decisions a second, each with `write` and three views, on six connections. It shared three CPUs with three nodes and the sidecar. The runs alternated, took 12 s each, and had no failed decision.
+
+| path | p50, ms | p99, ms | the nodes' cores | the sidecar's cores |
+| --- | --- | --- | --- | --- |
+| To a random node | 7.7; 5.4; 4.9 | 27; 17; 13 | 1.75; 1.31; 1.33 | |
+| Through the sidecar | 5.3; 4.3; 5.4 | 17; 13; 14 | 1.03; 0.88; 1.11 | 0.28; 0.22; 0.21 |
+
+The JVMs were still compiling, which favors the later runs. The nodes' CPU time was not compared with that of a Java scorer.
