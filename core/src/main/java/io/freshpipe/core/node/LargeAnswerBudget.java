@@ -28,6 +28,12 @@ final class LargeAnswerBudget {
 
   private static final double LOOP_SHARE = 0.25;
 
+  /**
+   * The further share in idle time while other rows are read. With all of that time, the loop would
+   * count as saturated, and shed their decisions.
+   */
+  private static final double CONTENDED_IDLE_SHARE = 0.125;
+
   /** The cost of framing, encrypting and sending, which happen after the measurement. */
   private static final long SEND_NANOS_PER_BYTE = 2;
 
@@ -40,6 +46,9 @@ final class LargeAnswerBudget {
 
   private static final long IDLE_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /** Other rows count as being read for this long after a cheap evaluation. */
+  private static final long CONTENDED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   /** How many evaluations after a slow one are measured in CPU time, whatever their rows. */
   private static final int MEASURED_EVALUATION_COUNT = 16;
 
@@ -49,6 +58,10 @@ final class LargeAnswerBudget {
   private final NodeClock clock;
   private final SequencedSet<Runnable> idleListeners = new LinkedHashSet<>();
   private long remainingIdleNanos;
+
+  // Until then, other rows count as being read; and until then, costly ones get no idle time.
+  private long contendedEndNanos = Long.MIN_VALUE;
+  private long idlePauseEndNanos = Long.MIN_VALUE;
 
   // The rows whose evaluations are measured in CPU time, and the instant until which each is
   // costly.
@@ -120,6 +133,9 @@ final class LargeAnswerBudget {
       long nowNanos = clock.getMonotonicNanos();
       long cpuNanos = isMeasured ? clock.getThreadCpuNanos() - startCpuNanos : 0;
       remainingMeasuredCount = Math.max(0, remainingMeasuredCount - 1);
+      if (costlyEndNanos == null && nowNanos - startNanos <= COSTLY_EVALUATION_NANOS) {
+        contendedEndNanos = nowNanos + CONTENDED_NANOS;
+      }
       if (largeAnswerBytes > 0) {
         bucket.charge((double) (nowNanos - startNanos + SEND_NANOS_PER_BYTE * largeAnswerBytes));
       } else if (cpuNanos > COSTLY_EVALUATION_NANOS) {
@@ -127,6 +143,9 @@ final class LargeAnswerBudget {
         ignoredSlowCount = hasPermit(nowNanos) ? ignoredSlowCount : 0;
         if (remainingIdleNanos > 0) {
           remainingIdleNanos -= Math.max(cpuNanos, nowNanos - startNanos);
+          if (startNanos < contendedEndNanos) {
+            idlePauseEndNanos = Math.max(idlePauseEndNanos, startNanos) + (long) (cpuNanos / CONTENDED_IDLE_SHARE);
+          }
         } else {
           bucket.charge((double) cpuNanos);
           if (rowBytes < SMALL_ROW_BYTES) {
@@ -190,6 +209,10 @@ final class LargeAnswerBudget {
 
   /** Call it when the loop has no other work due. Returns whether a listener ran. */
   boolean runIdleSlice() {
+    if (clock.getMonotonicNanos() < idlePauseEndNanos) {
+      remainingIdleNanos = 0;
+      return false;
+    }
     remainingIdleNanos = IDLE_SLICE_NANOS;
     int listenerCount = idleListeners.size();
     for (int i = 0; i < listenerCount && hasIdleTime(); i++) {

@@ -6,6 +6,8 @@ import io.freshpipe.core.runtime.NodeClock;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LargeAnswerBudgetTest {
   private static final long MILLISECOND = 1_000_000;
@@ -106,6 +108,24 @@ class LargeAnswerBudgetTest {
     assertThat(cpuNanos).isLessThan(250 * MILLISECOND);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 0.25, 0.45", "false, 0.8, 1"})
+  void costlyRowTakesAllIdleTimeOnlyIfNoOtherIsRead(boolean hasOtherReads, double minShare, double maxShare) {
+    long startNanos = nowNanos;
+    Runnable idleListener = () -> evaluateRow(createEvaluation(1, "busy"), 20 * MILLISECOND, 0);
+    while (nowNanos < startNanos + 20_000 * MILLISECOND) {
+      if (hasOtherReads) {
+        tryEvaluateRow(1, "cheap", CHEAP_NANOS, 0);
+      }
+      tryEvaluateRow(1, "busy", 20 * MILLISECOND, 0);
+      budget.addIdleListener(idleListener);
+      budget.runIdleSlice();
+      nowNanos += MILLISECOND;
+    }
+
+    assertThat((double) cpuNanos / (nowNanos - startNanos)).isBetween(minShare, maxShare);
+  }
+
   @Test
   void knownCostlyRowDefersNoOtherRowOfItsView() {
     while (tryEvaluateRow(1, "busy", MILLISECOND, 0)) {
@@ -121,18 +141,23 @@ class LargeAnswerBudgetTest {
 
   /** Returns false if a read of the row must wait. */
   private boolean tryEvaluateRow(int viewId, String key, long costNanos, long descheduledNanos) {
-    LargeAnswerBudget.Evaluation evaluation =
-        budget.createEvaluation(
-            viewId,
-            key.getBytes(StandardCharsets.UTF_8),
-            () -> ROW_SIZES.get(key.replaceAll("-.*", "")));
+    LargeAnswerBudget.Evaluation evaluation = createEvaluation(viewId, key);
     if (!budget.hasPermit(nowNanos) && evaluation.isRowCostly(nowNanos)) {
       return false;
     }
+    evaluateRow(evaluation, costNanos, descheduledNanos);
+    return true;
+  }
+
+  private LargeAnswerBudget.Evaluation createEvaluation(int viewId, String key) {
+    return budget.createEvaluation(
+        viewId, key.getBytes(StandardCharsets.UTF_8), () -> ROW_SIZES.get(key.replaceAll("-.*", "")));
+  }
+
+  private void evaluateRow(LargeAnswerBudget.Evaluation evaluation, long costNanos, long descheduledNanos) {
     evaluation.startTimer();
     cpuNanos += costNanos;
     nowNanos += costNanos + descheduledNanos;
     evaluation.chargeCost(0);
-    return true;
   }
 }
