@@ -144,7 +144,8 @@ final class LargeAnswerBudget {
         if (remainingIdleNanos > 0) {
           remainingIdleNanos -= Math.max(cpuNanos, nowNanos - startNanos);
           if (startNanos < contendedEndNanos) {
-            idlePauseEndNanos = Math.max(idlePauseEndNanos, startNanos) + (long) (cpuNanos / CONTENDED_IDLE_SHARE);
+            idlePauseEndNanos =
+                Math.max(idlePauseEndNanos, startNanos) + (long) (cpuNanos / CONTENDED_IDLE_SHARE);
           }
         } else {
           bucket.charge((double) cpuNanos);

@@ -29,6 +29,9 @@ final class QueuedRead {
   /** Whether an evaluation has exceeded the size of a small answer. */
   boolean isLarge;
 
+  /** Whether the read has waited for the budget of costly rows. */
+  boolean isCostly;
+
   /** Replaces the index's rows if the key or its group is erased. */
   @Nullable ErasedKeyRows erasedRows;
 

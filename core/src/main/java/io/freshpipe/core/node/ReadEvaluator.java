@@ -40,6 +40,23 @@ final class ReadEvaluator {
     this.idleListener = idleListener;
   }
 
+  /**
+   * Returns whether a costly read must go on waiting. Hundreds may, and each new attempt would
+   * check the read and prepare its row again.
+   */
+  boolean tryDeferCostlyRead(QueuedRead read, long nowNanos) {
+    LargeAnswerBudget budget = context.getLargeAnswerBudget();
+    boolean isDeferred =
+        read.isCostly
+            && nowNanos < read.deadlineNanos
+            && !budget.hasIdleTime()
+            && !budget.hasPermit(nowNanos);
+    if (isDeferred) {
+      budget.addIdleListener(idleListener);
+    }
+    return isDeferred;
+  }
+
   /** Never returns {@link Rows}. {@code onLoaded} runs once a row that it waits for is loaded. */
   ReadOutcome evaluateRead(QueuedRead read, Rows rows, Runnable onLoaded, long nowNanos) {
     ViewDefinition view = rows.plan().getView().definition();
@@ -111,6 +128,7 @@ final class ReadEvaluator {
     }
     if (!hasPermit && evaluation.isRowCostly(nowNanos) && !budget.hasIdleTime()) {
       budget.addIdleListener(idleListener);
+      read.isCostly = true;
       return waitForBudget(read, nowNanos);
     }
     int maxBytes = hasPermit ? WireCodec.MAX_FEATURE_BYTES : LargeAnswerBudget.SMALL_ANSWER_BYTES;

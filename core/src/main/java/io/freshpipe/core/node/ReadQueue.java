@@ -207,6 +207,9 @@ final class ReadQueue implements ReadHandler {
 
   /** Returns whether the read got a response. */
   private boolean tryAnswer(QueuedRead read, long nowNanos) {
+    if (evaluator.tryDeferCostlyRead(read, nowNanos)) {
+      return false;
+    }
     ReadOutcome outcome = checker.checkRead(read, nowNanos);
     if (outcome instanceof ReadOutcome.Rows rows) {
       Runnable onLoaded = read.position == null ? new RowListener(this, read) : positionListener;

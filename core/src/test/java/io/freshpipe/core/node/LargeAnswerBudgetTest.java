@@ -110,7 +110,8 @@ class LargeAnswerBudgetTest {
 
   @ParameterizedTest
   @CsvSource({"true, 0.25, 0.45", "false, 0.8, 1"})
-  void costlyRowTakesAllIdleTimeOnlyIfNoOtherIsRead(boolean hasOtherReads, double minShare, double maxShare) {
+  void costlyRowTakesAllIdleTimeOnlyIfNoOtherIsRead(
+      boolean hasOtherReads, double minShare, double maxShare) {
     long startNanos = nowNanos;
     Runnable idleListener = () -> evaluateRow(createEvaluation(1, "busy"), 20 * MILLISECOND, 0);
     while (nowNanos < startNanos + 20_000 * MILLISECOND) {
@@ -151,10 +152,13 @@ class LargeAnswerBudgetTest {
 
   private LargeAnswerBudget.Evaluation createEvaluation(int viewId, String key) {
     return budget.createEvaluation(
-        viewId, key.getBytes(StandardCharsets.UTF_8), () -> ROW_SIZES.get(key.replaceAll("-.*", "")));
+        viewId,
+        key.getBytes(StandardCharsets.UTF_8),
+        () -> ROW_SIZES.get(key.replaceAll("-.*", "")));
   }
 
-  private void evaluateRow(LargeAnswerBudget.Evaluation evaluation, long costNanos, long descheduledNanos) {
+  private void evaluateRow(
+      LargeAnswerBudget.Evaluation evaluation, long costNanos, long descheduledNanos) {
     evaluation.startTimer();
     cpuNanos += costNanos;
     nowNanos += costNanos + descheduledNanos;
