@@ -142,13 +142,13 @@ class ClockReadingsTest {
     assertThat(readKey(16).status()).isEqualTo(ReadStatus.FRESH);
   }
 
-  /** On one machine, no earlier reading verifies the fresh answer. */
+  /** If the stale answer needs no clock, no earlier reading verifies the fresh one. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void freshAnswerIsVerifiedAfterTheGracePeriod(boolean isOneMachine) {
-    if (isOneMachine) {
-      cluster.nodes.forEach(each -> each.machineId = 1);
-    }
+  void freshAnswerIsVerifiedAfterTheGracePeriod(boolean hasEarlyReading) {
+    cluster.needsSecondClock = hasEarlyReading;
+    cluster.getNode(3).isPaused = !hasEarlyReading;
+    cluster.scheduleTask(MILLISECOND, () -> cluster.needsSecondClock = true);
     node.bound = 3 * SECOND;
     node.beforeRead = () -> node.isPaused = true;
     peers.get(0).delay = 60 * MILLISECOND;
