@@ -34,3 +34,9 @@ With `--decide`, a decision's median was 68 ms with loops that were 60% loaded, 
 was transit and flushes. And one shed position set a client's limit to 1, where 1.5 records are pending on average. Both now apply only to a saturated node; otherwise a limit starts at 6. The gain was not measured.
 
 On a quiet machine, goodput fell to 57 to 80% for a moment, 2 to 4 s after a pause. Held events were the suspect: two for each admitted record add 90% to a node's load. Their rate now follows the node's spare load.
+
+**Relying on the load alone failed.** A position that expires with its call can be one of a slow commit, so for a while it started no limit, and a limit ended below 70% load. Three nodes on two CPUs then had a goodput of 0.07:
+they reported less than saturation, and every shed position arrived after its deadline. Now 16 pending records of one client show an overload too. That gave 0.68 and 0.70, against 0.65 for the build that had 0.80 above; all three ran beside the test suite.
+
+**Open.** The target of 0.85 is not shown. With the default timeout of 1 s, a node sheds only after half a second, and goodput swings: 0.39 in one such run, with seconds near 0. After a pause of all nodes with two retries,
+90% were timely again after 2 to 3 s, with a later dip. On twelve machines, two of which lost much of their CPU time, a third of the failures were still refusals. The next step is to count refusals by their reason there.

@@ -20,6 +20,9 @@ final class DecisionAdmission {
   /** Below this load, a node's shed positions were those of a stall. */
   private static final int MIN_LIMITED_LOAD_PERCENT = 70;
 
+  /** Nodes that share CPUs can be overloaded at a low load, which only their queues show. */
+  private static final int LONG_QUEUE_COUNT = 16;
+
   private static final double DECREASE = 0.7;
   private static final double MAX_DECREASE_SHARE = 0.15;
 
@@ -31,10 +34,7 @@ final class DecisionAdmission {
   private static final double SATURATED_INCREASE = 0.03;
   private static final double INCREASE = 0.15;
 
-  /**
-   * The target for a decision with {@code write}. On an unsaturated node, load is not why it is
-   * missed.
-   */
+  /** The target for a decision with {@code write}. Transit can exceed it with no overload. */
   private static final long MAX_ROUND_TRIP_NANOS = 100 * Scheduler.MILLISECOND;
 
   /** A short stall must not make a client with few decisions shed those that overlap by chance. */
@@ -65,6 +65,11 @@ final class DecisionAdmission {
               Math.min(limit, roundMinLimit),
               limit - Math.min(DECREASE, limit * MAX_DECREASE_SHARE));
     }
+  }
+
+  /** Returns whether this client alone has enough records at a node to delay them. */
+  boolean hasLongQueue(int nodeId) {
+    return getLimit(nodeId).pendingCount >= LONG_QUEUE_COUNT;
   }
 
   boolean isLimited(int nodeId, long now) {
@@ -99,14 +104,15 @@ final class DecisionAdmission {
     if (now >= node.endsAt) {
       return;
     }
-    if (endpoint.getLoadPercent(now) < MIN_LIMITED_LOAD_PERCENT
+    if (node.limit < LONG_QUEUE_COUNT
+        && endpoint.getLoadPercent(now) < MIN_LIMITED_LOAD_PERCENT
         && now - node.shedAt > LIMIT_LIFETIME_NANOS / 4) {
       node.endsAt = now;
       return;
     }
     boolean isSaturated = endpoint.isSaturated(now);
     boolean isLate = now - sentAt > MAX_ROUND_TRIP_NANOS;
-    if (isLate && isSaturated) {
+    if (isLate && (isSaturated || node.limit > LONG_QUEUE_COUNT)) {
       node.decrease(sentAt, now);
     } else if (node.limit < 2 * node.pendingCount + 2) {
       node.limit += (isSaturated ? SATURATED_INCREASE : INCREASE) * Math.min(1, node.limit);

@@ -214,7 +214,9 @@ final class PositionRead {
     ErrorCode error = response instanceof Response.Failure failure ? failure.code() : null;
     boolean isSaturated = context.pool().getEndpoint(nodeId).isSaturated(now);
     // A position also expires while it waits for a slow commit.
-    boolean isShed = error == ErrorCode.THROTTLED && (now < deadline || isSaturated);
+    boolean isShed =
+        error == ErrorCode.THROTTLED
+            && (now < deadline || isSaturated || context.admission().hasLongQueue(nodeId));
     if (position == Position.BEFORE_NEXT_WRITE && isShed) {
       context.admission().recordShedPosition(nodeId, isSaturated, attempt.getSentAt(), now);
     } else if (position == Position.BEFORE_NEXT_WRITE && response instanceof Response.Context) {

@@ -77,6 +77,19 @@ class DecisionAdmissionTest {
   }
 
   @Test
+  void longQueueLimitsDecisionsAtALowReportedLoad() {
+    cluster.maxLoadPercent = 60;
+    startClients(4);
+    cluster.responseDelayNanos = nodeId -> 20 * MILLISECOND;
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      cluster.occupyNode(nodeId, 150 * MILLISECOND);
+    }
+    runLoad(2 * CAPACITY, 2);
+
+    assertThat(runLoad(2 * CAPACITY, 2)).isGreaterThan(0.6 * CAPACITY);
+  }
+
+  @Test
   void retriesDoNotOutlastAPause() {
     maxRetryCount = 2;
     startClients(4);

@@ -46,6 +46,7 @@ final class LargeFakeCluster {
   long frameCostNanos;
   // The same for each write request. A position that waits for over 10 to 30 ms is shed, by rank.
   long writeCostNanos;
+  int maxLoadPercent = 100;
   // The records that leaders have appended.
   final List<byte[]> writtenBatches = new ArrayList<>();
   // If positive, leaders flush three times in this interval, and commit in their second flush.
@@ -296,7 +297,7 @@ final class LargeFakeCluster {
   }
 
   private int getLoadPercent(int nodeId) {
-    return (int) Math.min(100, 100 * loops[nodeId].load);
+    return (int) Math.min(maxLoadPercent, 100 * loops[nodeId].load);
   }
 
   private Response createResponse(int nodeId, Request request) {
