@@ -21,7 +21,7 @@ The first version asked both other replicas of every key for their clocks: 8.7 f
 6. Rules 4 and 5 [flooded the slow nodes of a large cluster](hundred-machines-repeat.md). So the last six nodes that answered any read count too (`RecentClocks`). If they all did within the
    answering node's round trip, the client asks for nothing; if within 10 ms, at most one replica. In `BusyNodesTest`, three slow nodes got 1,026 requests instead of 4,030, with the same bounds.
 
-These are simulated, for one client with 750 decisions of three keys a second, on an idle cluster:
+Rules 4 to 6 were [later relaxed](attempt-budget.md). These are simulated, for one client with 750 decisions of three keys a second, on an idle cluster:
 
 | rule | frames a decision on 3; 48; 100 nodes | bound on 100 nodes, median; maximum, ms |
 | --- | --- | --- |
