@@ -142,6 +142,15 @@ public final class RowState {
     reader.reset(NO_BYTES, 0, 0);
   }
 
+  /** Sums the values of the decoded sections' buckets, which the first answer would have to do. */
+  public void computeValueTotals() {
+    for (int i = 0; i < sectionLimit; i++) {
+      if (states[i] != ENCODED && openSection(i) instanceof ValueCounts counts) {
+        counts.computeTotal(evictionTime);
+      }
+    }
+  }
+
   /** Raises the eviction time. */
   public void setEvictionTime(long newEvictionTime) {
     if (newEvictionTime != evictionTime) {

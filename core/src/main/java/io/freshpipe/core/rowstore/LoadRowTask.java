@@ -32,6 +32,7 @@ final class LoadRowTask implements SlicedTask<LoadRowTask.Result> {
   private int stateBytes;
   private int rangeIndex;
   private boolean packsAnySize;
+  private boolean computesTotals;
 
   /** A row with all updates up to the end of each range. */
   record Result(DetachedRow row, List<Range> ranges) {
@@ -80,6 +81,12 @@ final class LoadRowTask implements SlicedTask<LoadRowTask.Result> {
     return this;
   }
 
+  /** Prepares a decoded result for a waiting read. A large total takes tens of milliseconds. */
+  LoadRowTask requireTotals() {
+    computesTotals = true;
+    return this;
+  }
+
   @Override
   public @Nullable Result runSlice() throws IOException {
     if (blocks == null) {
@@ -99,6 +106,9 @@ final class LoadRowTask implements SlicedTask<LoadRowTask.Result> {
                 ? Integer.MAX_VALUE
                 : CachedRows.computeMaxPackedBytes(program, base.getMemory());
         DetachedRow result = DetachedRow.create(row, stateBytes, maxPackedBytes, workspace);
+        if (computesTotals && result.decoded() != null) {
+          row.computeValueTotals();
+        }
         program.releaseWorkspace(workspace);
         return new Result(result, ranges);
       }

@@ -112,7 +112,7 @@ final class PastRows implements AutoCloseable {
     return submitLoad(
         key,
         offset,
-        createTask(key, previous, offset),
+        createTask(key, previous, offset).requireTotals(),
         loaded -> addLoadedRow(key, offset, loaded));
   }
 

@@ -124,6 +124,33 @@ class PastOffsetTest {
   }
 
   @Test
+  void workerComputesTheTotalOfAPastTopK() {
+    ViewProgram program =
+        TestView.compileView(
+            List.of(TestView.createFeature(FeatureFunction.TOP_K, "amount", HOUR)), List.of());
+    try (TestView view = new TestView(new TestRows(program, 1 << 30, 1 << 30))) {
+      UpdateBatch batch = new UpdateBatch();
+      for (int i = 0; i < 12_000; i++) {
+        view.projectEvent(TestEvent.createLive("busy", NOW - i % 30 * (HOUR / 31), i), batch);
+        batch.endRecord(i + 1);
+      }
+      view.rows.applyUpdates(batch, NOW, 12_000);
+      byte[] expected = readFeatures(view, "busy", 12_000);
+      batch.clear();
+      view.projectEvent(TestEvent.createLive("busy", NOW, 11_999), batch);
+      batch.endRecord(12_001);
+      view.rows.applyUpdates(batch, NOW, 12_001);
+      assertThat(readFeatures(view, "busy", 12_001)).isNotEqualTo(expected);
+
+      assertThat(readFeatures(view, "busy", 12_000)).isEqualTo(expected);
+      // A row is measured before its evaluation, so the next read would count a new total.
+      long heapBytes = view.rows.memory.getHeapBytes();
+      assertThat(readFeatures(view, "busy", 12_000)).isEqualTo(expected);
+      assertThat(view.rows.memory.getHeapBytes()).isEqualTo(heapBytes);
+    }
+  }
+
+  @Test
   void aMergeKeepsTheOffsetsOfTheLastBudget() {
     try (TestView view = createView(1 << 30)) {
       appendRecords(view, Collections.nCopies(10, "key"));
@@ -202,6 +229,12 @@ class PastOffsetTest {
   }
 
   private long readCount(TestView view, String key, long offset) {
+    ByteReader features = new ByteReader(readFeatures(view, key, offset));
+    assertThat(features.readByte()).isEqualTo(ValueTag.LONG);
+    return features.readSignedVarLong();
+  }
+
+  private byte[] readFeatures(TestView view, String key, long offset) {
     LiveRows store = view.rows.getStore();
     byte[] keyBytes = key.getBytes(UTF_8);
     // A waiting read tries again after a load, which may have been that of a checkpoint.
@@ -211,8 +244,6 @@ class PastOffsetTest {
     }
     ByteWriter output = new ByteWriter();
     store.writeFeatures(keyBytes, offset, NOW, _ -> true, output);
-    ByteReader features = new ByteReader(output.toByteArray());
-    assertThat(features.readByte()).isEqualTo(ValueTag.LONG);
-    return features.readSignedVarLong();
+    return output.toByteArray();
   }
 }
