@@ -10,3 +10,21 @@
 
 A sorted index of all values was rejected without a run: it would add a tree operation to every update, and its nodes to every row.
 A cursor for each waiting read was rejected too, since each is a whole decoded row.
+
+## Result
+
+With those changes, three nodes on four CPUs of a quiet machine answered 99.6% of the merchant's 1,000 decisions a second in time, and 99.7% of the others, whose median stayed at 9 ms. That is one run; another, on a busy machine, had 99.2% of both.
+
+## A row that stays costly
+
+A cheap `top_k` says nothing of fairness, so further runs switched `TopValues` off. Each is one run, and only the first had a quiet machine.
+
+| build | other keys' decisions timely, % | the same beside a cheap view |
+| --- | --- | --- |
+| A costly row gets a quarter of the loop, and all of its idle time. The loop counted as saturated, and other keys were shed. | 13 | 100 |
+| While other rows are read, it gets only an eighth more. Nothing else was shed. | 51 | 100 |
+| Its waiting reads are retried only when one can be evaluated. | 38 | 97 |
+| The worker that loads a past row also sums its values. | 3, at a load average of 106 | 84 |
+
+A profile of the third run had 40% or more of two loops in those sums, each an uninterruptible step of tens of milliseconds. That led to the last change, whose run shows only the machine's load.
+**So fairness for a row that stays costly is not shown.** Next, repeat the last run on a quiet machine. If other keys are still late, evaluate costly rows on a worker.
