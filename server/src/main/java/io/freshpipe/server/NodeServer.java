@@ -8,6 +8,7 @@ import io.freshpipe.core.control.NodeEntry;
 import io.freshpipe.core.control.NodeState;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeSettings;
+import io.freshpipe.core.node.WarmUpSample;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.rekey.RekeyWorker;
 import io.freshpipe.core.runtime.HeapShare;
@@ -67,6 +68,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -217,7 +219,10 @@ public final class NodeServer {
                     .build());
     loop.execute(() -> node.startRekeyWorker(copier, RekeyWorker.DEFAULT_RANGE_OFFSETS));
     new WalRepairMonitor(damageMarker, node, loop, fileLoops).startPolling();
-    NodeGateway gateway = new EventLoopGateway(config, node, loop, damageMarker::describeDamage);
+    ReadWarmUp warmUp = new ReadWarmUp(this::sampleWarmUp, this::createLoopbackClient);
+    NodeGateway gateway =
+        new EventLoopGateway(
+            config, node, loop, damageMarker::describeDamage, warmUp::findUnreadyReason);
     BackupService backups = null;
     ObjectStore store = node.findObjectStore();
     if (objectStorage != null && store != null) {
@@ -416,6 +421,20 @@ public final class NodeServer {
         .preferredNode(config.getNodeId())
         .zone(config.endpoint().zone())
         .blockedNodes(isPeerBlocked);
+  }
+
+  private FreshpipeClient createLoopbackClient() {
+    return FreshpipeClient.builder()
+        .bootstrap(config.getAddress().clientAddress())
+        .sslContext(security.transport().getClientContext())
+        .preferredNode(config.getNodeId())
+        .build();
+  }
+
+  private CompletableFuture<WarmUpSample> sampleWarmUp(boolean includesKeys) {
+    CompletableFuture<WarmUpSample> sample = new CompletableFuture<>();
+    loop.execute(() -> node.sampleWarmUp(includesKeys, sample::complete));
+    return sample;
   }
 
   private InetSocketAddress getListenAddress(int port) {

@@ -9,7 +9,9 @@ import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.view.OfflineBases;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.server.StorageFormatter;
 import io.freshpipe.server.config.NodeConfig;
 import io.freshpipe.server.disk.DataDirectory;
@@ -44,9 +46,7 @@ public record SeededFormatter(SeedTemplate template, SeededReplays replays)
         new StorageFormatter(
             configs.getFirst(),
             partitionCount,
-            replays.percents().isEmpty()
-                ? template.compileCatalog()
-                : template.compileCatalogWithReplays(),
+            createCatalog(),
             new Watermark(
                 template.recordCount(), template.history().endMillis(), Watermark.NO_PROOF),
             partition -> weights[partition]);
@@ -65,6 +65,18 @@ public record SeededFormatter(SeedTemplate template, SeededReplays replays)
       formatter.formatStorage(config);
       copyTemplate(config, metadata, mappings);
     }
+  }
+
+  /** The seeded versions are READY, so that the nodes start as they would after a full stop. */
+  private Catalog createCatalog() {
+    Catalog catalog =
+        replays.percents().isEmpty()
+            ? template.compileCatalog()
+            : template.compileCatalogWithReplays();
+    return catalog.withViews(
+        catalog.views().stream()
+            .map(view -> view.active() ? view.withState(ViewState.READY, null) : view)
+            .toList());
   }
 
   private static List<Integer> listPartitions(ClusterMetadata metadata, NodeConfig config) {

@@ -306,6 +306,12 @@ public class Node {
     }
   }
 
+  public void sampleWarmUp(boolean includesKeys, Consumer<WarmUpSample> reply) {
+    shards.queryShards(
+        shard -> WarmUpSample.sampleShard(shard, includesKeys),
+        samples -> reply.accept(WarmUpSample.mergeSamples(samples)));
+  }
+
   /** Replies whether a shutdown would move live load to a peer that is warming up. */
   public void isNeededByWarmingPeer(Consumer<Boolean> reply) {
     matchAnyShard(Shard::isNeededByWarmingPeer, reply);

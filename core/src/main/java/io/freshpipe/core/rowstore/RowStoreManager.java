@@ -190,6 +190,10 @@ public final class RowStoreManager {
         rebuildCount);
   }
 
+  public List<KeySampler.ViewKey> sampleKeys() {
+    return KeySampler.sampleKeys(stores);
+  }
+
   UpdateBuffer getUpdateBuffer() {
     return updateBuffer;
   }

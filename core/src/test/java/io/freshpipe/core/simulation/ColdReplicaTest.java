@@ -11,7 +11,9 @@ import io.freshpipe.client.ReadStatus;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.node.WarmUpSample;
 import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.rowstore.KeySampler.ViewKey;
 import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.core.runtime.WorkClass;
 import java.util.ArrayList;
@@ -127,6 +129,25 @@ final class ColdReplicaTest {
     test.timeline.runFor(4 * SECOND);
 
     assertThat(countLeaderships(1)).isEqualTo(PARTITION_COUNT / 3);
+  }
+
+  @Test
+  void warmUpSampleHasKeysWithRows() {
+    startCluster(1 << 30);
+    SimulatedProcess process = test.cluster.findProcess(1);
+    List<WarmUpSample> samples = new ArrayList<>();
+
+    process.runOnLoop(() -> process.getNode().sampleWarmUp(true, samples::add));
+    test.waitUntil(() -> !samples.isEmpty());
+
+    WarmUpSample sample = samples.getFirst();
+    assertThat(sample.baseBytes()).isGreaterThan(CARD_COUNT * 400L);
+    assertThat(sample.hasColdRows() || sample.hasLiveWrites()).isFalse();
+    assertThat(sample.keys()).hasSize(PARTITION_COUNT * 64).doesNotHaveDuplicates();
+    ViewKey key = sample.keys().getLast();
+    assertThat(
+            test.readKey(client, new KeyRead(key.view(), key.key())).features().getValue("notes"))
+        .isEqualTo(List.of("n".repeat(400)));
   }
 
   private void startCluster(long memoryLimitBytes) {

@@ -45,9 +45,16 @@ public final class EventLoopGateway implements NodeGateway {
   private final Node node;
   private final Executor eventLoop;
   private final Supplier<Optional<String>> diskDamage;
+  private final Supplier<CompletableFuture<Optional<String>>> warmUpReason;
 
+  /** {@code warmUpReason} says why a node that can serve is not yet ready. */
   public EventLoopGateway(
-      NodeConfig config, Node node, Executor eventLoop, Supplier<Optional<String>> diskDamage) {
+      NodeConfig config,
+      Node node,
+      Executor eventLoop,
+      Supplier<Optional<String>> diskDamage,
+      Supplier<CompletableFuture<Optional<String>>> warmUpReason) {
+    this.warmUpReason = warmUpReason;
     this.config = config;
     this.node = node;
     this.eventLoop = eventLoop;
@@ -81,7 +88,12 @@ public final class EventLoopGateway implements NodeGateway {
 
   @Override
   public CompletableFuture<Optional<String>> getUnreadyReason() {
-    return callNode(LOCAL_TIMEOUT_SECONDS, this::findUnreadyReason);
+    return this.<Optional<String>>callNode(LOCAL_TIMEOUT_SECONDS, this::findUnreadyReason)
+        .thenCompose(
+            reason ->
+                reason.isPresent()
+                    ? CompletableFuture.completedFuture(reason)
+                    : warmUpReason.get());
   }
 
   /** A load balancer must leave a node before its removal, when its peers start to refuse it. */

@@ -1,0 +1,73 @@
+package io.freshpipe.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.core.node.WarmUpSample;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(20)
+class ReadWarmUpTest {
+  @AutoClose
+  private final ServerSocket clientPort = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+
+  private final BlockingQueue<CompletableFuture<WarmUpSample>> requests =
+      new LinkedBlockingQueue<>();
+  private final ReadWarmUp warmUp = new ReadWarmUp(_ -> requestSample(), this::createClient);
+
+  ReadWarmUpTest() throws IOException {}
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "0, true"})
+  void nodeWithFewRowsOrLiveWritesIsReadyAtOnce(int missingBytes, boolean hasLiveWrites)
+      throws InterruptedException {
+    var reason = warmUp.findUnreadyReason();
+    answerRequest(ReadWarmUp.MIN_BASE_BYTES - missingBytes, true, hasLiveWrites);
+
+    assertThat(reason.join()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, true"})
+  void nodeIsReadyOnceItsRowsAreWarmOrLiveWritesArrive(boolean hasColdRows, boolean hasLiveWrites)
+      throws InterruptedException {
+    var reason = warmUp.findUnreadyReason();
+    answerRequest(ReadWarmUp.MIN_BASE_BYTES, true, false);
+    assertThat(reason.join()).isPresent();
+    answerRequest(ReadWarmUp.MIN_BASE_BYTES, true, false);
+    CompletableFuture<WarmUpSample> nextRound = requests.take();
+    assertThat(warmUp.findUnreadyReason().join()).isPresent();
+
+    nextRound.complete(new WarmUpSample(0, hasColdRows, hasLiveWrites, List.of()));
+
+    while (warmUp.findUnreadyReason().join().isPresent()) {
+      Thread.sleep(10);
+    }
+    assertThat(requests).isEmpty();
+  }
+
+  private CompletableFuture<WarmUpSample> requestSample() {
+    CompletableFuture<WarmUpSample> request = new CompletableFuture<>();
+    requests.add(request);
+    return request;
+  }
+
+  private void answerRequest(long baseBytes, boolean hasColdRows, boolean hasLiveWrites)
+      throws InterruptedException {
+    requests.take().complete(new WarmUpSample(baseBytes, hasColdRows, hasLiveWrites, List.of()));
+  }
+
+  private FreshpipeClient createClient() {
+    return FreshpipeClient.builder().bootstrap("127.0.0.1:" + clientPort.getLocalPort()).build();
+  }
+}
