@@ -11,17 +11,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A chain of exports with {@code --since} has each event once. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ExportCursorIntegrationTest extends SharedClusterTest {
   @TempDir Path directory;
   private final List<String> exportedIds = new ArrayList<>();
   private int exportCount;
 
+  /** It is first, since a pending erasure slows it by 30 s. */
   @Test
+  @Order(0)
   void chainHasLateAndConcurrentEventsOnceAcrossASplitAndAnAddedKey() throws Exception {
     createStream("chained");
     List<String> writtenIds = new ArrayList<>();
@@ -72,6 +79,62 @@ class ExportCursorIntegrationTest extends SharedClusterTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "An event that other keys had at a full export is recognized only by its event time",
+      withExceptions = RepeatedEventError.class)
+  void partialWriteThatIsResentWithANewTimeIsNotRepeated() throws Exception {
+    createStream("resent");
+    long time = System.currentTimeMillis() - 60_000;
+    try (FreshpipeClient client = connectClient()) {
+      writeEvent(client, encodeEvent(client, "resent", "a", time).selectEntity("device"));
+      String cursor = exportEvents("resent", null);
+      writeEvent(client, encodeEvent(client, "resent", "a", time + 1500));
+
+      exportEvents("resent", cursor);
+    }
+
+    assertExportedOnce("resent", "a");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the export after a full one omits the events that other keys had at its cursor",
+      withExceptions = RepeatedEventError.class)
+  void partialWriteThatIsResentAfterTheNextExportIsNotRepeated() throws Exception {
+    createStream("delayed");
+    try (FreshpipeClient client = connectClient()) {
+      EncodedEvent event = encodeEvent(client, "delayed", "a");
+      writeEvent(client, event.selectEntity("device"));
+      String cursor = exportEvents("delayed", exportEvents("delayed", null));
+      writeEvent(client, event);
+
+      exportEvents("delayed", cursor);
+    }
+
+    assertExportedOnce("delayed", "a");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After the erasure, the event's first stored copy precedes the cursor",
+      withExceptions = OmittedEventError.class)
+  void eventThatReachesAnErasedFirstKeyAfterTheCursorIsNotOmitted() throws Exception {
+    exportAcrossErasure("omitted", "device");
+
+    assertExportedOnce("omitted", "omitted");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After the erasure, the event's first stored copy follows the cursor",
+      withExceptions = RepeatedEventError.class)
+  void eventThatReachesAnErasedFirstKeyBeforeTheCursorIsNotRepeated() throws Exception {
+    exportAcrossErasure("repeated", "card");
+
+    assertExportedOnce("repeated", "repeated");
+  }
+
+  @Test
   void refusesACursorThatIsTruncatedOrOfAnotherStream() throws Exception {
     createStream("first");
     createStream("second");
@@ -94,6 +157,42 @@ class ExportCursorIntegrationTest extends SharedClusterTest {
         .contains("not a complete cursor");
   }
 
+  /**
+   * Exports an event that only {@code earlyEntity} has at a cursor, and whose card is erased before
+   * the next export. {@code name} is the stream, the event's id and its keys.
+   */
+  private void exportAcrossErasure(String name, String earlyEntity) throws Exception {
+    createStream(name);
+    String cursor = exportEvents(name, null);
+    try (FreshpipeClient client = connectClient()) {
+      EncodedEvent event = encodeEvent(client, name, name);
+      writeEvent(client, event.selectEntity(earlyEntity));
+      cursor = exportEvents(name, cursor);
+      writeEvent(client, event);
+    }
+    fixture.runSuccessfully("erase", "card", name);
+    exportEvents(name, cursor);
+  }
+
+  /** Asserts that a full export has only the event {@code id}, and that the chain had it once. */
+  private void assertExportedOnce(String stream, String id) throws Exception {
+    List<String> chainIds = List.copyOf(exportedIds);
+    exportedIds.clear();
+    exportEvents(stream, null);
+    assertThat(exportedIds).containsExactly(id);
+    if (chainIds.isEmpty()) {
+      throw new OmittedEventError();
+    }
+    if (chainIds.equals(List.of(id, id))) {
+      throw new RepeatedEventError();
+    }
+    assertThat(chainIds).containsExactly(id);
+  }
+
+  private static void writeEvent(FreshpipeClient client, EncodedEvent event) {
+    assertThat(client.write(event).join().isAcknowledged()).isTrue();
+  }
+
   private static void createStream(String name) throws Exception {
     String file =
         "streams: {%s: {retention: 2d, fields: {card: string, device: string, ip: string}, keys: {card: card, device: device}}}"
@@ -108,6 +207,11 @@ class ExportCursorIntegrationTest extends SharedClusterTest {
   /** Returns an event that is up to a day late. */
   private static EncodedEvent encodeEvent(FreshpipeClient client, String stream, String id) {
     long time = System.currentTimeMillis() - Math.floorMod(id.hashCode(), 24) * 3_600_000L;
+    return encodeEvent(client, stream, id, time);
+  }
+
+  private static EncodedEvent encodeEvent(
+      FreshpipeClient client, String stream, String id, long time) {
     return client.encode(
         stream, Map.of("event_id", id, "event_time", time, "card", id, "device", id, "ip", id));
   }
@@ -126,5 +230,13 @@ class ExportCursorIntegrationTest extends SharedClusterTest {
             line ->
                 exportedIds.add(JsonMapper.shared().readTree(line).path("event_id").asString()));
     return errors.substring(errors.indexOf("cursor: ") + "cursor: ".length()).strip();
+  }
+
+  private static final class OmittedEventError extends AssertionError {
+    private static final long serialVersionUID = 1;
+  }
+
+  private static final class RepeatedEventError extends AssertionError {
+    private static final long serialVersionUID = 1;
   }
 }

@@ -2,11 +2,18 @@ package io.freshpipe.cli.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.message.Handshake;
+import java.io.DataInputStream;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -99,6 +106,35 @@ class LookupIntegrationTest extends SharedClusterTest {
             .at("/results/0");
     assertThat(answer.at("/features/french").asLong()).as("%s", answer).isEqualTo(1);
     assertThat(answer.path("incomplete_features").toString()).contains("french");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A client's hello names no release, and no node reports its clients",
+      withExceptions = UnforcedApplyError.class)
+  void newLookupNeedsForceWhileAnEarlierJavaClientIsConnected() throws Exception {
+    String stream = "streams: {legacy: {retention: 1d, fields: {card: string}, keys: {card: card}}}";
+    fixture.runSuccessfully("apply", fixture.writeFile("stream.yaml", stream), "--wait");
+    URI address = URI.create("tcp://" + fixture.getCluster().getNode(1).clientAddress());
+    try (Socket socket = new Socket(address.getHost(), address.getPort())) {
+      // The first frame of a 0.4.0 client without a token.
+      socket.getOutputStream().write(HexFormat.of().parseHex("0000000b4652455348504950030003"));
+      DataInputStream input = new DataInputStream(socket.getInputStream());
+      assertThat(Handshake.readReply(new ByteReader(input.readNBytes(input.readInt())))).isNull();
+
+      var result =
+          fixture.runCommand(
+              "apply", fixture.writeFile("legacy.yaml", PIPELINE.replace("NAME", "legacy")));
+
+      if (result.exitCode() == 0) {
+        throw new UnforcedApplyError();
+      }
+      assertThat(result.errors()).contains("Java client", "--force");
+    }
+  }
+
+  private static final class UnforcedApplyError extends AssertionError {
+    private static final long serialVersionUID = 1;
   }
 
   private static void applyPipeline(String name) throws Exception {

@@ -43,6 +43,14 @@ class RestoreIntegrationTest {
       fixture.startCluster();
       LocalCluster cluster = fixture.getCluster();
       fixture.writePayments(ClusterFixture.createPayment("kept", System.currentTimeMillis(), "c"));
+      // The restored offsets reach this cursor's, so only its history id shows the restore.
+      String cursor =
+          fixture
+              .runSuccessfully(
+                  "export", "payments", "--output", directory.resolve("all.jsonl").toString(), "--json")
+              .parseJson()
+              .path("cursor")
+              .asString();
       cluster.stopAllNodes();
       for (LocalNode node : cluster.getNodes()) {
         assertThat(
@@ -94,6 +102,13 @@ class RestoreIntegrationTest {
                   .at("/results/0/features/count_1d")
                   .asInt())
           .isEqualTo(2);
+
+      Path output = directory.resolve("new.jsonl");
+      var export =
+          fixture.runCommand("export", "payments", "--since", cursor, "--output", output.toString());
+      assertThat(export.exitCode()).isOne();
+      assertThat(export.errors()).contains("from before a restore");
+      assertThat(output).doesNotExist();
     }
   }
 

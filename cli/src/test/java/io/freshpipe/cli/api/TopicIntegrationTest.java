@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -138,7 +139,7 @@ class TopicIntegrationTest {
     long nowMillis = System.currentTimeMillis();
     sendRow("blocked", "a", "{\"card\": \"a\", \"reason\": \"compacted\"}", nowMillis);
     sendRow("blocked", "a", "{\"card\": \"a\", \"reason\": \"stolen\"}", nowMillis);
-    waitUntilCompacted("blocked", "z".getBytes(UTF_8), () -> "{}".getBytes(UTF_8));
+    waitUntilCompacted("blocked", 1, "z".getBytes(UTF_8), () -> "{}".getBytes(UTF_8));
     sendRow("blocked", "b", "{\"reason\": \"lower offset\"}", nowMillis);
     sendRow("blocked", "b", "{\"reason\": \"higher offset\"}", 1000);
     String table =
@@ -173,6 +174,41 @@ class TopicIntegrationTest {
                 assertThat(fixture.runSuccessfully("rejected", "blocked").output())
                     .contains("lacks the field card"));
     fixture.runSuccessfully("drop", "--table", "blocked");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A table's reader cannot tell a removed tombstone from a superseded record",
+      withExceptions = DeletedRowError.class)
+  void rowIsNotFreshAfterKafkaRemovesItsUnreadTombstone() throws Exception {
+    kafka.createTopic("unblocked", 1);
+    setTopicConfig("unblocked", "segment.ms", "100");
+    setTopicConfig("unblocked", "min.cleanable.dirty.ratio", "0");
+    setTopicConfig("unblocked", "delete.retention.ms", "1");
+    setTopicConfig("unblocked", "cleanup.policy", "compact");
+    sendRow("unblocked", "deleted", "{}", System.currentTimeMillis());
+    String table =
+        "tables: {unblocked: {key: card, fields: {card: string}, topic: {cluster: main, name: unblocked}}}";
+    fixture.runSuccessfully("apply", fixture.writeFile("unblocked.yaml", table), "--wait");
+    assertThat(readCurrentRow("unblocked", "deleted").path("exists").asBoolean()).isTrue();
+
+    fixture.getCluster().killAllNodes();
+    try {
+      sendRow("unblocked", "deleted", null, System.currentTimeMillis());
+      sendRow("unblocked", "retained", "{}", System.currentTimeMillis());
+      waitUntilCompacted("unblocked", 2, "z".getBytes(UTF_8), () -> "{}".getBytes(UTF_8));
+    } finally {
+      fixture.startNodes();
+    }
+
+    assertThat(readCurrentRow("unblocked", "retained").path("exists").asBoolean()).isTrue();
+    if (readCurrentRow("unblocked", "deleted").path("exists").asBoolean()) {
+      throw new DeletedRowError();
+    }
+  }
+
+  private static final class DeletedRowError extends AssertionError {
+    private static final long serialVersionUID = 1;
   }
 
   @Test
@@ -501,7 +537,7 @@ class TopicIntegrationTest {
           .send(new ProducerRecord<>("compacted", new byte[1], createJson(amount, Duration.ZERO)))
           .get();
     }
-    waitUntilCompacted("compacted", new byte[2], () -> createJson(0, Duration.ZERO));
+    waitUntilCompacted("compacted", 1, new byte[2], () -> createJson(0, Duration.ZERO));
     setTopicConfig("compacted", "cleanup.policy", "delete");
 
     applyTopic("compacted", "");
@@ -567,9 +603,9 @@ class TopicIntegrationTest {
         .containsExactly(0L, 30 * 60L, 12 * 60L);
   }
 
-  /** Waits until the topic has lost its first record. */
+  /** Waits until the topic has lost its records below {@code firstOffset}. */
   private static void waitUntilCompacted(
-      String topic, byte[] fillerKey, Supplier<byte[]> fillerValue) {
+      String topic, long firstOffset, byte[] fillerKey, Supplier<byte[]> fillerValue) {
     TopicPartition partition = new TopicPartition(topic, 0);
     try (var consumer =
         new KafkaConsumer<>(
@@ -588,7 +624,7 @@ class TopicIntegrationTest {
                 assertThat(consumer.poll(Duration.ofSeconds(1)))
                     .first()
                     .extracting(ConsumerRecord::offset)
-                    .isEqualTo(1L);
+                    .isEqualTo(firstOffset);
               });
     }
   }
