@@ -21,3 +21,5 @@ Consecutive exports by `--from` miss every late event, since they select by even
 
 - An event that was only partly written at a full export appears twice if its resend has another time, comes after the next export, or its first attempt was over 4 minutes old.
 - If a cursor falls between an event's copies, and its first key is erased before the next export, the event can be omitted or repeated.
+
+`ExportCursorIntegrationTest` reproduces all of these but the 4 minutes. A match by id and log append time would recognize a resend with a new time. It was not built, since it would omit a backfill's distinct events with equal ids and fields.

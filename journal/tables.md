@@ -61,6 +61,11 @@ An erased record supersedes nothing. Otherwise an erased version 9 would remove 
 
 `TableTest` has a scenario for each.
 
+## Open bug: a tombstone that Kafka removes unread
+
+A table's reader skips compacted offsets, since a later record normally supersedes them. A removed tombstone leaves the same gap and no later record, so its row stays `FRESH`. `TopicIntegrationTest` reproduces it with a real broker.
+A fix could report a gap as a loss if the partition was unread for longer than `delete.retention.ms`. That needs the topic's setting, and the time of each stored position.
+
 ## Clients of 0.4.0
 
 They cannot skip anything inside the catalog, so `StreamExtensions` is an optional field of the routing response. To them a table is a stream whose events lack `$id`, and a view with a feature `$exists`.

@@ -113,7 +113,8 @@ class LookupIntegrationTest extends SharedClusterTest {
       value = "A client's hello names no release, and no node reports its clients",
       withExceptions = UnforcedApplyError.class)
   void newLookupNeedsForceWhileAnEarlierJavaClientIsConnected() throws Exception {
-    String stream = "streams: {legacy: {retention: 1d, fields: {card: string}, keys: {card: card}}}";
+    String stream =
+        "streams: {legacy: {retention: 1d, fields: {card: string}, keys: {card: card}}}";
     fixture.runSuccessfully("apply", fixture.writeFile("stream.yaml", stream), "--wait");
     URI address = URI.create("tcp://" + fixture.getCluster().getNode(1).clientAddress());
     try (Socket socket = new Socket(address.getHost(), address.getPort())) {

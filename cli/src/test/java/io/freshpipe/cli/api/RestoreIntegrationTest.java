@@ -47,7 +47,11 @@ class RestoreIntegrationTest {
       String cursor =
           fixture
               .runSuccessfully(
-                  "export", "payments", "--output", directory.resolve("all.jsonl").toString(), "--json")
+                  "export",
+                  "payments",
+                  "--output",
+                  directory.resolve("all.jsonl").toString(),
+                  "--json")
               .parseJson()
               .path("cursor")
               .asString();
@@ -105,7 +109,8 @@ class RestoreIntegrationTest {
 
       Path output = directory.resolve("new.jsonl");
       var export =
-          fixture.runCommand("export", "payments", "--since", cursor, "--output", output.toString());
+          fixture.runCommand(
+              "export", "payments", "--since", cursor, "--output", output.toString());
       assertThat(export.exitCode()).isOne();
       assertThat(export.errors()).contains("from before a restore");
       assertThat(output).doesNotExist();
