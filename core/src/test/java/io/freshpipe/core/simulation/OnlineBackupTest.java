@@ -270,13 +270,22 @@ class OnlineBackupTest {
     List<Map<String, Object>> events = writeToManyCards();
     List<String> ids = new ArrayList<>(List.of(store.tryBackup(cluster, List.of(), 8)));
     original.test.runCommand(1, new AdminCommand.SplitPartitions(4));
+    long switchTime = 0;
     for (PartitionSplit.Phase phase :
         List.of(
             PartitionSplit.Phase.COPYING,
             PartitionSplit.Phase.SWITCHING,
             PartitionSplit.Phase.IDLE)) {
       original.test.waitUntil(() -> cluster.getNewestMetadata().getSplit().phase() == phase);
+      if (phase == PartitionSplit.Phase.SWITCHING) {
+        switchTime = original.test.timeline.getWallMillis();
+      }
       ids.add(store.tryBackup(cluster, List.of(), 8));
+    }
+    // A split can end between two uploads, so "latest" may precede switchTime for up to 2 s.
+    while (repository.readRestorePoint("latest").completeTime() <= switchTime) {
+      assertThat(original.test.timeline.getWallMillis()).isLessThan(switchTime + 2000);
+      original.test.timeline.runFor(Timeline.MILLISECOND);
     }
     assertThat(repository.readRestorePoint("latest").logs()).hasSize(4);
     // The parents replace their objects by ones without the children's keys.
