@@ -14,9 +14,10 @@ Three nodes shared six CPUs, of which real-time processes took 45%. They had day
 | | late decisions | slowest acknowledgment, s | warm-up, s |
 | --- | --- | --- | --- |
 | without | 7,074; 8,919; 13,822 | 3.4; 3.9; 4.6 | |
-| with | 2,825 | 1.8 | 31 to 33 |
+| with | 2,825; 2,777 | 1.8; 1.9 | 31 to 33 |
 
-The runs were not alternated, and the machine had other load. All late decisions with the warm-up were in the first 5 s.
+The runs were not alternated, and the machine had other load. A fourth run without it had 35,549 late decisions, at a load average of 160. With the warm-up, 99% of the late decisions were in the first 5 s.
+The runs without it had their seeded versions `REPLAYING` at first, except that fourth one. It has not run on separate machines.
 
 ## What failed
 
