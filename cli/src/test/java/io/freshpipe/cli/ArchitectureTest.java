@@ -3,6 +3,7 @@ package io.freshpipe.cli;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchitectureTest {
+  private static final String ROOT_PACKAGE_PREFIX = "io.freshpipe.";
   private static final Pattern CLASS_REFERENCE =
       Pattern.compile("io\\.freshpipe\\.([a-z0-9.]+)\\.[A-Z]");
   private static final JavaClasses CLASSES =
@@ -34,6 +36,7 @@ class ArchitectureTest {
           .importPackages("io.freshpipe");
 
   // The compiler inlines constants, so class files lack some dependencies that the source has.
+  // The source lacks those of inferred types, such as in a chain of calls.
   private static final List<Dependency> DEPENDENCIES = readDependencies();
 
   private static final Map<String, Set<String>> ALLOWED_MODULES =
@@ -45,8 +48,11 @@ class ArchitectureTest {
           "bench", Set.of("bench", "client", "protocol"),
           "cli", Set.of("cli", "bench", "server", "core", "client", "protocol"));
 
-  /** A source file's use of another package. Packages are relative to {@code io.freshpipe}. */
-  private record Dependency(String origin, String target, Path file) implements Edge<String> {
+  /**
+   * A class's or source file's use of another package. Packages are relative to {@code
+   * io.freshpipe}.
+   */
+  private record Dependency(String origin, String target, String location) implements Edge<String> {
     @Override
     public String getOrigin() {
       return origin;
@@ -117,8 +123,22 @@ class ArchitectureTest {
     return packageName.split("\\.", 2)[0];
   }
 
+  private static String getRelativePackage(JavaClass type) {
+    return type.getPackageName().substring(ROOT_PACKAGE_PREFIX.length());
+  }
+
   private static List<Dependency> readDependencies() {
     List<Dependency> dependencies = new ArrayList<>();
+    for (JavaClass type : CLASSES) {
+      String origin = getRelativePackage(type);
+      type.getDirectDependenciesFromSelf().stream()
+          .map(each -> each.getTargetClass().getBaseComponentType())
+          .filter(target -> target.getPackageName().startsWith(ROOT_PACKAGE_PREFIX))
+          .map(ArchitectureTest::getRelativePackage)
+          .filter(target -> !target.equals(origin))
+          .distinct()
+          .forEach(target -> dependencies.add(new Dependency(origin, target, type.getName())));
+    }
     for (String module : List.of("protocol", "client", "core", "server", "bench", "cli")) {
       Path root = Path.of("..", module, "src/main/java/io/freshpipe");
       try (Stream<Path> paths = Files.walk(root)) {
@@ -130,7 +150,7 @@ class ArchitectureTest {
               .map(match -> match.group(1))
               .filter(target -> !target.equals(origin))
               .distinct()
-              .forEach(target -> dependencies.add(new Dependency(origin, target, file)));
+              .forEach(target -> dependencies.add(new Dependency(origin, target, file.toString())));
         }
       } catch (IOException e) {
         throw new UncheckedIOException(e);

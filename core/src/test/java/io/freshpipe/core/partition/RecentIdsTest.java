@@ -237,6 +237,18 @@ class RecentIdsTest {
   }
 
   @Test
+  void idleLimitDoesNotEvictLaterRecords() {
+    ids.evictIds(new RecentIds.EvictionLimit(NOW + 500_000, NOW + 625_000));
+    for (int i = 0; i < 5000; i++) {
+      selectIdentity("c-1", "p-" + i);
+      ids.addRecord(NOW, false, NOW);
+    }
+
+    selectIdentity("c-1", "p-0");
+    assertThat(containsCopy(NOW, false, NOW)).isTrue();
+  }
+
+  @Test
   void evictionNeverGrowsTheTable() {
     for (int i = 0; i < 5000; i++) {
       selectIdentity("c-1", "p-" + i);

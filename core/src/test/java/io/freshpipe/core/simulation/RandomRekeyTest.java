@@ -18,6 +18,7 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.RekeyProgress.Phase;
@@ -60,6 +61,7 @@ class RandomRekeyTest {
   private boolean isLoadStopped;
   private int tieCount;
   private boolean hasErasures;
+  private int featureLevel = FeatureLevels.SUPPORTED.max();
 
   private final class Payment {
     final long amount = payments.size();
@@ -93,6 +95,22 @@ class RandomRekeyTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void erasuresAndResendsLeaveEveryOtherEventOnce(long seed) {
+    hasErasures = true;
+    runRekey(seed);
+  }
+
+  /** Before {@code finalize-upgrade}, a rekey ends with a hold instead of a handover. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void everyEventCountsOnceAfterAHold(long seed) {
+    featureLevel = FeatureLevels.FOURTH;
+    runRekey(seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void erasuresAndResendsLeaveEveryOtherEventOnceAfterAHold(long seed) {
+    featureLevel = FeatureLevels.FOURTH;
     hasErasures = true;
     runRekey(seed);
   }
@@ -149,6 +167,18 @@ class RandomRekeyTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void tiesOfOneFirstKeyFollowTheOrderOfTheCalls(long seed) {
+    checkTies(seed);
+  }
+
+  /** The faults begin near the hold. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void tiesOfOneFirstKeyFollowTheOrderOfTheCallsAfterAHold(long seed) {
+    featureLevel = FeatureLevels.FOURTH;
+    checkTies(seed);
+  }
+
+  private void checkTies(long seed) {
     SimulatedCluster cluster = createCluster(seed);
     try (RekeyFixture opened = new RekeyFixture(new DirectedCluster(cluster), 200)) {
       fixture = opened;
@@ -159,7 +189,10 @@ class RandomRekeyTest {
       writeTies(client, timeline.getWallMillis(), results);
       timeline.runFor(500 * MILLISECOND);
       applyKey();
-      fixture.waitUntilPhase(HANDOVER_PHASES.get(random.nextInt(HANDOVER_PHASES.size())));
+      fixture.waitUntilPhase(
+          featureLevel == FeatureLevels.FOURTH
+              ? Phase.FENCING
+              : HANDOVER_PHASES.get(random.nextInt(HANDOVER_PHASES.size())));
       if (seed % 3 != 0) {
         timeline.runFor(random.nextLong(100 * MILLISECOND));
         SimulatedMachine machine = cluster.pickMachine();
@@ -225,7 +258,8 @@ class RandomRekeyTest {
         id -> id,
         _ -> seed % 3 == 0 ? random.nextInt(4) : 0,
         null,
-        null);
+        null,
+        featureLevel);
   }
 
   private void applyKey() {

@@ -390,13 +390,21 @@ class RekeyTest {
 
   @Test
   void handoverDoesNotStartWhileTheCopiesArePaused() {
+    assertPausePreventsPhase(Phase.OFFERING);
+  }
+
+  @Test
+  void writesAreNotHeldWhileTheCopiesArePaused() {
+    useFourthLevel();
+    assertPausePreventsPhase(Phase.FENCING);
+  }
+
+  private void assertPausePreventsPhase(Phase phase) {
     test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 0));
     test.runCommand(1, new AdminCommand.Pause("ips", 1));
     writeEvent(createEvent(1, 0));
 
-    assertThat(
-            test.timeline.runUntil(
-                () -> fixture.isInPhase(Phase.OFFERING), 3 * SECOND, MILLISECOND))
+    assertThat(test.timeline.runUntil(() -> fixture.isInPhase(phase), 3 * SECOND, MILLISECOND))
         .isFalse();
     assertThat(fixture.findKey().isRekeying()).isTrue();
     assertThat(fixture.findKey().progress().isHistoryCopied()).isTrue();

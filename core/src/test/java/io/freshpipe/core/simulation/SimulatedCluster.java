@@ -96,7 +96,7 @@ final class SimulatedCluster implements AutoCloseable {
         random, shape, IntUnaryOperator.identity(), _ -> 0, null, null, maxFeatureLevel);
   }
 
-  private SimulatedCluster(
+  SimulatedCluster(
       RandomGenerator random,
       Shape shape,
       IntUnaryOperator machineNumbers,
