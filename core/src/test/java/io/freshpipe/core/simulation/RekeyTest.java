@@ -56,6 +56,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** The rules of a rekey that random faults rarely reach. */
 class RekeyTest {
@@ -914,6 +916,37 @@ class RekeyTest {
                 List.of(2L),
                 CopyTimes.computeLateTime(arrivalTime) - 1,
                 List.of(3L, 2L)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A copy keeps its original's log append time only if that was over a minute late",
+      withExceptions = AssertionFailedError.class)
+  void copyOfAnEventUnderAMinuteLateIsInNoEarlierTrainingRow() {
+    assertThat(readEarlierRowAfterRekey(/* latenessMillis= */ 30_000, /* rekeyDelaySeconds= */ 0))
+        .isEqualTo(List.of());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Below feature level 5, nothing distinguishes a late copy's time from a rounded one",
+      withExceptions = AssertionFailedError.class)
+  void lateCopyUnderAKeyOfTheFourthLevelIsInNoEarlierTrainingRow() {
+    useFourthLevel();
+
+    assertThat(
+            readEarlierRowAfterRekey(/* latenessMillis= */ 300_000, /* rekeyDelaySeconds= */ 125))
+        .isEqualTo(List.of());
+  }
+
+  /** Returns the training row's feature of an event that was stored before a late event arrived. */
+  private Object readEarlierRowAfterRekey(long latenessMillis, int rekeyDelaySeconds) {
+    writeEvent(createEvent(1, -1000));
+    writeEvent(createEvent(2, -latenessMillis));
+    test.timeline.runFor(rekeyDelaySeconds * SECOND);
+    test.applyPipeline(1, NEW_KEY);
+    test.waitUntilReady("ips", 1);
+    return readTrainingAmounts().get(startTime - 1000);
   }
 
   /** Returns the feature of each event's training row, by the time of its evaluation. */

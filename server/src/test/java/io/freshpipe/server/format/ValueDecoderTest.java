@@ -15,7 +15,9 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
+import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.record.InputRules;
 import io.freshpipe.protocol.rejected.RejectedFormat;
 import io.freshpipe.protocol.rejected.RejectedRecord;
 import io.freshpipe.server.config.KafkaClusterConfig;
@@ -27,6 +29,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,6 +39,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Each outcome is the text {@code value N}, {@code invalid: REASON} or {@code waits: REASON}. */
@@ -331,6 +336,35 @@ class ValueDecoderTest {
             Map.of("shop", Map.of("id", "exact"), "Shop.Id", "other"))) {
       assertThat(mapping.matchNames(event).values()).contains("exact").doesNotContain("other");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A JSON value is parsed without its schema, which alone names the logical type",
+      withExceptions = AssertionFailedError.class)
+  void debeziumDateInJsonIsTextInAStringField() throws InputRules.ConversionException {
+    String schema =
+        """
+        {"type": "object", "properties": {"date": {"type": "integer", "title": "io.debezium.time.Date"}}}
+        """;
+    responsesByPath.put("/schemas/ids/1", Map.of("schemaType", "JSON", "schema", schema));
+    Map<String, Object> event = new HashMap<>();
+
+    await()
+        .ignoreException(SchemaPendingException.class)
+        .untilAsserted(
+            () ->
+                decoder.decodeValue(
+                    createStream("json"),
+                    ByteBuffer.wrap("\0\0\0\0\1{\"date\": 3}".getBytes(UTF_8)),
+                    _ -> {},
+                    properties -> {
+                      event.putAll(properties);
+                      return EncodedEvent.createInvalid(VALID);
+                    }));
+
+    assertThat(InputRules.convertValue(FieldType.STRING, event.get("date")))
+        .isEqualTo("1970-01-04");
   }
 
   private ValueDecoder createDecoder(Map<String, String> properties) {
