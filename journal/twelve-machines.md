@@ -13,3 +13,5 @@ Twelve machines showed no stall of writes, and have 11 peers for each node inste
 
 4. Does the paced system hold the brief's load, and where does its time go?
 5. Does one crash still stall writes there?
+
+A 15-minute run with three faults, and 0.4.0 on the same machines, then gives the figure of the main job.
