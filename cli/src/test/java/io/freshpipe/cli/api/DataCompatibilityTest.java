@@ -19,8 +19,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,7 +30,6 @@ import tools.jackson.databind.node.ObjectNode;
  * Starts a cluster, on new ports, on the data of each release. {@code scripts/write-data-archive}
  * writes the archives.
  */
-@Execution(ExecutionMode.CONCURRENT)
 class DataCompatibilityTest {
   private static final JsonMapper JSON = JsonMapper.shared();
   private static final Path ARCHIVE_DIRECTORY = Path.of("src/test/resources/data-archives");

@@ -26,13 +26,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The {@code erase} command on node processes. */
-@Execution(ExecutionMode.CONCURRENT)
 class ErasureIntegrationTest {
   private static final String CARD = "4111-forgotten-card";
 
