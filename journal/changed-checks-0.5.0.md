@@ -1,0 +1,47 @@
+# Changed checks since 0.4.0
+
+A fault test's limits, timing, workload and seed must not get weaker. A review (a model) that wrote none of the changes read the removed and changed lines of the tests, checkers,
+drills and mutations, and of docs/guarantees.md, from e978e554 to d00a674b. A verdict without figures comes from reading. The mutations were compared, not run.
+
+## Weaker, because the behavior got worse
+
+**Staleness bounds in large clusters** (83a8f6cf). `ClockEvidenceTest#decisionOfThreeKeysNeedsFewFrames` required every bound to be under 120 ms. At 48 and 100 nodes it now allows 500 ms,
+with a median under 100 ms and fewer frames (3.3 before). The old limit fails:
+
+| Nodes | Bounds of 120 ms or more, of 1,502 | Median | Maximum | Frames per decision |
+| --- | --- | --- | --- | --- |
+| 3 | 0 | 16 ms | 42 ms | 2.00 |
+| 48 | 114 | 44 ms | 337 ms | 2.67 |
+| 100 | 141 | 58 ms | 358 ms | 2.92 |
+
+The client accepts a looser bound to save clock requests. docs/guarantees.md says so, and the 2 s budget is unchanged.
+
+**Flush intervals under load** (10a53488). `FlushPacerTest` no longer limits a loaded three-node cluster to 5 ms between flushes. A busy loop now waits up to 32 ms, or 10 ms for a decision ([pacing](../docs/pacing.md)).
+
+**Leadership after a restart.** docs/guarantees.md adds that a returning node leads only once it is warm, and that a slow leader hands over only to a node with spare capacity.
+
+## Weaker, and restored in d64a4937
+
+| Test | What was lost |
+| --- | --- |
+| `RandomRekeyTest` | Random faults ran only against the handover, but a rekey at feature level 4 still ends with a hold. All three cases run at both levels again. The hold passes seeds 3 to 17. |
+| `RekeyTest` | That a paused rekey starts no hold. |
+| `ArchitectureTest` | It read only source text, which lacks the dependencies of inferred types. It now reads class files too. |
+| `RecentIdsTest` | `idleLimitDoesNotEvictLaterRecords`. |
+
+## As strict
+
+| Check | Why |
+| --- | --- |
+| `FeatureGroupsTest` | The old wait no longer stalls the inactive group in time, so its precondition fails. Recovery is faster: the active group serves 201 ms after the restart (302 ms in 0.4.0), the inactive one after 303 ms (601 ms). |
+| `BackupRepairTest` | Without the added stall, 20 seeds restore correctly but none reaches a replacement under another key. The assertions are unchanged. |
+| `OnlineBackupTest` | It waits for the first upload after a split's switch, for at most the documented 2 s. |
+| `FeatureChecker` | It requires the new mark on a windowless `last` with no value. The mark is optional only if the other feature's expired event set a null. Values are compared as before. |
+| `PartitionScanTest`, `RekeyIntegrationTest`, `RekeyTest` | An imported event's training row omits live events accepted later, as CHANGELOG.md says. The oracles are exact. The integration test checks all rows with `--order event_time`, and 2,200 in the default order. |
+| `RekeyLimitsTest` | Three expected failures became passing tests of the handover. At feature level 4 those limits remain, without a test of their own. |
+| `DecisionOverloadTest` | An expected failure became `ReadAdmissionTest#overloadCostsOnlyTheExcessAndLosesNoPayment`, which needs 85% of the capacity in time, instead of 25%. It runs in the simulator, not on the server's loop. |
+| The bench's checker | It expects other counts only with the new `--replayed-percent`. |
+| `Scenario`, `CpuQuota`, the drills | They only add faults, costs or options. |
+| Cases of 0.3.0 nodes beside newer ones, and their mutations | Such clusters are unsupported. `ThirdLevelData` and the archives of `DataCompatibilityTest` still test data from feature level 3. |
+
+`ClientHistory`, `NodeLoopOrderTest`, `StallingNodesTest`, `StalledPartitionTest` and the workloads have no changed line. `HedgeBudgetTest` was renamed to `AttemptBudgetTest`.
