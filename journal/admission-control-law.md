@@ -185,5 +185,5 @@ A second's allowance must stay above half of the mean. In the last run replay us
 - On the slow disk, acknowledgment p99.9 is 2 to 3 s against 0.1 to 0.3 with no replay. Each class has its own minimum of 4 MB/s,
   which on three nodes exceeds what that disk has left; whether that is the cause was not checked.
 - The generator still stalls in some runs, for up to 1.1 s. Its checker's idle priority is a suspect that was not tested.
-- An idle worker could hold locks of the lookup cache and the file store, which [was fixed later](bug-idle-worker-blocks-live-writes.md).
+- An idle worker could hold locks of the lookup cache and the file store, which [was fixed later](bugs/consensus-and-membership/idle-worker-blocks-live-writes.md).
 - A node that serves files to a peer has no permit for it, and runs at a normal share.

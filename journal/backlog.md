@@ -34,7 +34,7 @@ On eight CPUs, no decision was late in three runs, and the backlog took 9 to 11 
 a resend. The cause was not isolated: three runs with the checker and transfer counts had no duplicate, transfer or violation.
 
 Beside `kestrel.yaml` on day 35, three HTTP producers each sent 3,000 events a second that were up to 3 days late. All 90 requests succeeded, in 3.3 s at most,
-where [48 of 135 had failed](bug-late-events-block-other-producers.md). Their 5 s timeout leaves little to pace, and 0.8% of decisions were late in that one run, on six CPUs of a busy machine.
+where [48 of 135 had failed](bugs/duplicates-and-order/late-events-block-other-producers.md). Their 5 s timeout leaves little to pace, and 0.8% of decisions were late in that one run, on six CPUs of a busy machine.
 
 ## Producers that share a client
 

@@ -3,7 +3,7 @@
 ## Problem
 
 On day 35, a review measured three capped replays at 4.5, 0 and 0 million events a second, beside idle CPUs.
-Each replay started up to nine folds, which all took heap while they queued for the cap. As soon as one waited for heap, [every slower replay was preempted](bug-capped-replay-blocks-faster-ones.md) until the fastest had ended.
+Each replay started up to nine folds, which all took heap while they queued for the cap. As soon as one waited for heap, [every slower replay was preempted](bugs/views-and-catalog/capped-replay-blocks-faster-ones.md) until the fastest had ended.
 
 ## Change
 

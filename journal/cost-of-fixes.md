@@ -35,7 +35,7 @@ Each bug's file has the costs that this load does not show.
 | | 9223b4bd | 40; 97; 40 | 3.9; 3.8; 3.8 | 39; 43; 40 | 9.34; 10.14; 9.68 | 5.0; 5.1; 5.3 |
 
 No run had a violation or a decision that was not fresh. At factor 10, the median CPU time is 5% higher, and above the release's range; so are the read and acknowledgment p99.
-With `--decide`, 8, 29 and 6 answers in 35,811 decisions [lost their position](bug-position-below-concurrent-result.md), against none in the release.
+With `--decide`, 8, 29 and 6 answers in 35,811 decisions [lost their position](bugs/clients-and-sessions/position-below-concurrent-result.md), against none in the release.
 
 ## With the restored topics, the erased ids' times and the Kafka epoch's round trip
 

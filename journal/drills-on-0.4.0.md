@@ -75,7 +75,7 @@ and one node of each used 37.6 and 36.5 CPU-seconds in 40 s. So the machine's lo
 
 On 4 CPUs, of 172,673 decisions, 1,472 were late. All but 3 came before or after the pause, while replays read from the store and the four CPUs were saturated.
 The 11 refused writes were all late events during the pause, and the load outlasted the faults. Both restores counted each event once, and `latest` lost 0.9 s.
-They took 273 and 270 s, close to [the former timeout](bug-cluster-up-ends-long-restore.md) of `cluster up`. 0.3.0 was not compared.
+They took 273 and 270 s, close to [the former timeout](bugs/backup-and-restore/cluster-up-ends-long-restore.md) of `cluster up`. 0.3.0 was not compared.
 
 The node that had been down for 90 s logged 7 failed builds with `the object store has no object`. With the drill's `local_history` of 30 s, a replaced object is deleted after 30 s,
 which is the likely cause. The builds are retried, and no node logged a damaged object.

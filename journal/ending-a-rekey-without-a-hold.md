@@ -2,7 +2,7 @@
 
 ## Problem
 
-A rekey ended by [holding the stream's writes](bug-rekey-copy-follows-live-event.md) for its last copies. The hold took three metadata rounds, a scan and a write on slack, and a refresh of every client: 0.2 to 0.3 s on three quiet nodes, and up to 4 s.
+A rekey ended by [holding the stream's writes](bugs/added-keys/rekey-copy-follows-live-event.md) for its last copies. The hold took three metadata rounds, a scan and a write on slack, and a refresh of every client: 0.2 to 0.3 s on three quiet nodes, and up to 4 s.
 An independent tester (a model) showed that adding a key failed live decisions at their default timeout of 1 s, in five of five runs. That breaks the promise that a replay refuses no live write.
 
 The hold gave two things. No event lacked both a copy and a producer's record. And each copy preceded the producers' records, which decides ties, order caps, and which attempt of a changed resend counts.

@@ -1,6 +1,6 @@
 # One table of heap shares
 
-A review added up the heap's limits: 103% of 400 MiB, 112% of 1 GiB, and 108% of an 8 GiB machine's default heap. [Four fixes](bug-heap-shares-exceed-heap.md)
+A review added up the heap's limits: 103% of 400 MiB, 112% of 1 GiB, and 108% of an 8 GiB machine's default heap. [Four fixes](bugs/memory-and-overload/heap-shares-exceed-heap.md)
 had each added a formula by which some limits yield to others, but none had made the minimums fit.
 
 ## Options
@@ -16,7 +16,7 @@ by ids first, then by the indexes of chains and the two caches, and then by work
 features that await encoding, which the earlier test left out.
 
 While ids grow, which takes 2 minutes, work can hold bytes that they take too. Only replays hold theirs for long, and
-`HeapShareSumTest` shows that such a loan fits in the last 10%. So do folds of maximal rows. Both together, with every other share full, do not, so the loan is then [recalled](bug-loans-exceed-full-heap.md).
+`HeapShareSumTest` shows that such a loan fits in the last 10%. So do folds of maximal rows. Both together, with every other share full, do not, so the loan is then [recalled](bugs/memory-and-overload/loans-exceed-full-heap.md).
 
 Each follower may store one resend beyond its memory limit, if a quorum needs it. All of a node's followers now share 1% for that. The one that
 fills it may finish, since incomplete resends of many partitions would commit nothing and free nothing.

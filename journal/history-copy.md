@@ -78,7 +78,7 @@ serving first, because real history takes hours to copy and a wait of seconds th
   2.8 to 8.8 s in all five runs that reported it, before and after the transport change. Our guess is that duplicate
   lookups queued behind the copy's reads on all three nodes at once, hence the delay of bulk reads. But with the later,
   smaller history the stall did not occur with or without that change (132 and 126 MiB/s), so the guess is unconfirmed.
-- A damaged segment whose offsets no peer has sealed yet is repaired only when one does, so a replica that needs it to serve [asks them to](bug-damaged-segment-waits-for-seal.md).
+- A damaged segment whose offsets no peer has sealed yet is repaired only when one does, so a replica that needs it to serve [asks them to](bugs/disks-and-recovery/damaged-segment-waits-for-seal.md).
 
 ## Not built
 

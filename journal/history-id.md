@@ -1,9 +1,9 @@
 # One history id
 
 **Problem.** A restore rewinds terms, offsets and metadata versions, which are then reused. Four mechanisms inferred that: the
-[restore epoch](restore-epoch.md) in tokens, [version gaps and source time gaps](bug-unmarked-restore-moves-session-backward.md), and marker files.
-Two needed wall clocks, and each had exceptions. An independent tester (a model) still found a [discarded catalog](bug-client-keeps-discarded-catalog.md),
-sessions that moved backward, and [a loss through an empty node](bug-empty-node-admits-refused-node.md).
+[restore epoch](restore-epoch.md) in tokens, [version gaps and source time gaps](bugs/backup-and-restore/unmarked-restore-moves-session-backward.md), and marker files.
+Two needed wall clocks, and each had exceptions. An independent tester (a model) still found a [discarded catalog](bugs/clients-and-sessions/client-keeps-discarded-catalog.md),
+sessions that moved backward, and [a loss through an empty node](bugs/disks-and-recovery/empty-node-admits-refused-node.md).
 
 **Decision.** Record the fact. A backup is cold, so everything that a restore discards follows a full stop.
 
@@ -33,7 +33,7 @@ That is outside the fault model, and now needs `restore`.
 **Wrong guesses.** Rule 4 first allowed any peer with the same id. `PartialRestoreTest` failed, because its copies have no restart after them.
 An earlier attempt's tests had failed with "one leader in a term". The simulator's observer must forget the terms of every restored group, as `RestoreFixture` makes it do.
 
-Rule 2 assumes that a group's replicas are restored together. [Start ids](bug-restored-majority-moves-session-backward.md) cover a restored majority.
+Rule 2 assumes that a group's replicas are restored together. [Start ids](bugs/backup-and-restore/restored-majority-moves-session-backward.md) cover a restored majority.
 
 **Released data.** Each stored version gap is read as a history id, so a node that was refused for one stays refused. Marker files are ignored.
 

@@ -13,13 +13,13 @@ values that such a *correction* might uncover. And the order of a future-dated e
 | An entry has the true source time and an order cap. A segment has the cap in the high bits of its source time column. | A backdated source time, and one for each record in acknowledgments. |
 | A new leader reads its keys' caps from the last 100 ms of its log. | One cap for the partition after each election. |
 
-A client can now recompute the order from its acknowledgments, as `OrderTimeTest` does. A new leader [waits](bug-new-leader-orders-event-late.md) for the caps of sealed records.
+A client can now recompute the order from its acknowledgments, as `OrderTimeTest` does. A new leader [waits](bugs/duplicates-and-order/new-leader-orders-event-late.md) for the caps of sealed records.
 
 | option | why not |
 | --- | --- |
 | Refuse events over 1 s ahead. | Those are ordinary payments. |
 | Make the second part of an event's identity. | Two events with one id, at .100 and .200, would become duplicates. |
-| Hash a recent row by its second. | 1,000 rows with one id would share a probe sequence, which has [stalled nodes](bug-repeated-backfill-id-stalls-nodes.md). Buckets of 20 ms cost a whole-second row 50 probes, and only within the range of rows that had milliseconds. |
+| Hash a recent row by its second. | 1,000 rows with one id would share a probe sequence, which has [stalled nodes](bugs/memory-and-overload/repeated-backfill-id-stalls-nodes.md). Buckets of 20 ms cost a whole-second row 50 probes, and only within the range of rows that had milliseconds. |
 | Decide on arrival whether an event is future-dated. | Built first. The order then depended on a time that no acknowledgment has. |
 
 **Cost.** A live event no longer refines its row's time. A whole-second row makes all later events of its key, id and second duplicates.
@@ -29,7 +29,7 @@ A client can now recompute the order from its acknowledgments, as `OrderTimeTest
 No log entry or segment is rewritten: a stored correction is decoded as an alias.
 
 The first guess was that this needs no state. But retention may have kept only a correction, and deleted its row and an event between the two. Another
-replica may still have all three. The same holds for a [future-dated event of level 1](bug-rebuild-differs-after-finalization.md). So the first metadata leader commits each stream's horizon,
+replica may still have all three. The same holds for a [future-dated event of level 1](bugs/views-and-catalog/rebuild-differs-after-finalization.md). So the first metadata leader commits each stream's horizon,
 which bounds what any replica has deleted, as its `LegacyOrder`. Earlier records keep the served order in folds and in retention, and a rebuild equals the stored rows.
 
 `BaseMigrationTask` finds the affected keys in the sections that have a capped record or an alias, and in the rows that no longer decode. It refolds them from the blocks that can hold them.

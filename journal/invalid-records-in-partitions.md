@@ -4,7 +4,7 @@
 
 [The metadata group](rejected-records.md) held invalid records in memory. An independent tester (a model) showed that one of them blocked its producer
 without a metadata leader, and failed its batch's valid events once 8 MiB were stored. Storing a resend only once also merged
-[equal records of two connections](bug-equal-invalid-records-stored-once.md).
+[equal records of two connections](bugs/kafka-and-topics/equal-invalid-records-stored-once.md).
 
 ## Options
 
@@ -13,7 +13,7 @@ These were compared by reasoning.
 | option | verdict |
 | --- | --- |
 | The same state machine in each partition's log. | It needs no metadata leader, but it still fills, and then must fail batches or lose records. |
-| Spool files. | [Tried before](bug-drain-loses-spooled-records.md): drains lost them. |
+| Spool files. | [Tried before](bugs/kafka-and-topics/drain-loses-spooled-records.md): drains lost them. |
 | Records of the stream under entity id 0, in the write of the batch's events. | Chosen. Replication, repair, duplicates, retention and `drop` need no new code. |
 
 | question | choice | rejected, and why |

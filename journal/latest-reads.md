@@ -47,7 +47,7 @@ A released read now also needs a proof instant at most 100 ms before its arrival
 ## A suspension before a poll
 
 A polled answer had no second clock, since it has every acknowledged event. But its bound also covers events that are accepted and commit later. A review found that, and the
-simulator showed a bound of 48 ms without an event that was over 250 ms old. The node now adds the time that it [can have lost](bug-suspensions-hide-a-sources-age.md), unless the leader has no later entry.
+simulator showed a bound of 48 ms without an event that was over 250 ms old. The node now adds the time that it [can have lost](bugs/clocks-and-sources/suspensions-hide-a-sources-age.md), unless the leader has no later entry.
 
 ## Polls without a leader
 

@@ -29,11 +29,11 @@ A client that is suspended after its last clock reading is in the same position.
 Either all clocks jump ahead by an hour, or all machines are suspended for an hour and their wall clocks are then corrected. The readings are equal, and in the second execution retention must delete the events.
 It can only delay that, and does: a horizon rises at most 10 times as fast as the monotonic clock. **No fix both deletes expired events and keeps these.**
 
-A second part of this lead, a promotion that lost values after such a correction, [is fixed](bug-corrected-clocks-leave-wrong-times.md).
+A second part of this lead, a promotion that lost values after such a correction, [is fixed](bugs/clocks-and-sources/corrected-clocks-leave-wrong-times.md).
 
 ## Exactly half of the machines have one wrong time
 
-If those are all replica machines, and the others stay down, [writes use that time](bug-cold-start-needs-index-nodes.md). The replicas read the same as if their clocks were right and the cluster had been stopped for longer or shorter.
+If those are all replica machines, and the others stay down, [writes use that time](bugs/index-nodes/cold-start-needs-index-nodes.md). The replicas read the same as if their clocks were right and the cluster had been stopped for longer or shorter.
 In that execution, most clocks are right and writes must resume. **No fix keeps those writes.** The test shows that the event is kept, and that no answer is wrong. With fast clocks, reads then wait as in the next case.
 
 ## Reads wait after most clocks were ahead

@@ -10,8 +10,8 @@ A developer (a model) tried to reproduce earlier misses. Each row is one run of 
 | [Decisions not fresh while a dead node is drained](emptied-node.md) | da138aa, four nodes with `bench seed --density-percent 4`, at `--load-factor 0.75`. | Reproduced only as lateness: 5,212 decisions took over 50 ms in the 7.8 s until all replicas served. None was stale or refused, and writes took at most 842 ms. Recovery still has no permits. |
 | [Cold nodes refuse writes](cold-cluster.md) | fa43079, six restarted nodes at `--load-factor 0.35`, with uncapped replays. | No write was refused, but the slowest took 27.6 s, and 90% of the decisions were not fresh. Replay used under 2 s of CPU time on each of the three nodes examined, which suggests overload. No run without replays was made. |
 
-Two faults of the tools distorted these runs. The [checker starved](bug-starved-checker-blocks-bench.md), so the last two rows gave it `SCHED_BATCH`.
-A [base of the template was missing](bug-interrupted-read-deletes-base.md), so the drain's run reported that view's seeded counts as lost writes.
+Two faults of the tools distorted these runs. The [checker starved](bugs/tests-and-tools/starved-checker-blocks-bench.md), so the last two rows gave it `SCHED_BATCH`.
+A [base of the template was missing](bugs/consensus-and-membership/interrupted-read-deletes-base.md), so the drain's run reported that view's seeded counts as lost writes.
 
 ## Six nodes in three zones
 
@@ -27,6 +27,6 @@ follows the loop's delay, as `BacklogLimit`'s does, is the next thing to try. It
 
 | outage | why no fix was built |
 | --- | --- |
-| [Writes wait for index nodes after a full stop](bug-cold-start-needs-index-nodes.md) | A write needs a true `source_time`. The log's last time is only a lower limit, and a producer's event time may be a backlog's, so neither can replace the missing clocks. |
-| [A dead voter stays beside a full disk](bug-dead-voter-stays-beside-limited-node.md) | The pair could take no write either, and would give up the quorum with the returning voter, which can. |
-| [1,000 views](bug-large-catalog-stalls-nodes.md) miss their 100 s | In two runs, all were `READY` just after the limit, and 969 at it. No live request failed. It was not profiled again. |
+| [Writes wait for index nodes after a full stop](bugs/index-nodes/cold-start-needs-index-nodes.md) | A write needs a true `source_time`. The log's last time is only a lower limit, and a producer's event time may be a backlog's, so neither can replace the missing clocks. |
+| [A dead voter stays beside a full disk](bugs/consensus-and-membership/dead-voter-stays-beside-limited-node.md) | The pair could take no write either, and would give up the quorum with the returning voter, which can. |
+| [1,000 views](bugs/memory-and-overload/large-catalog-stalls-nodes.md) miss their 100 s | In two runs, all were `READY` just after the limit, and 969 at it. No live request failed. It was not profiled again. |

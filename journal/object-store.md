@@ -56,7 +56,7 @@ Three nodes, SeaweedFS 4.18 on loopback, one run each.
 - Reusing the key repaired too little: a new leader has other boundaries, so its replacement has other bytes, and earlier backups stayed `COMPLETE` but unusable. The leader now records each replacement under `repairs/`,
   which restores follow and collectors respect. Taking any current object with the same offsets would have been wrong after `drop --stream`. Replicas record corruption under `suspects/`, since no listing shows it.
 
-[Old disks](bug-recover-loses-merged-history.md) name objects that are gone.
+[Old disks](bugs/disks-and-recovery/recover-loses-merged-history.md) name objects that are gone.
 
 ## Lost metadata and tails
 

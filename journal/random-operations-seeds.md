@@ -7,4 +7,4 @@ The script is wrong. It gives each new node only the three founding nodes as see
 has nobody to contact. Whether a run gets that far depends on the machine's speed.
 
 Its replacement lists all earlier nodes as seeds, as `init add-node` does, and keeps the checks, timeouts and random choices. A reviewer (a model) judged it equally strict.
-It reaches [an emptied node with removed seeds](bug-emptied-node-with-removed-seeds.md) less often, which `UnreachableSeedsTest` covers.
+It reaches [an emptied node with removed seeds](bugs/disks-and-recovery/emptied-node-with-removed-seeds.md) less often, which `UnreachableSeedsTest` covers.

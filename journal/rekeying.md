@@ -9,7 +9,7 @@ Producers [fan out](fan-out-not-shuffle.md), so a key that was added later had n
 From feature level 5, [a handover](ending-a-rekey-without-a-hold.md) replaces the hold.
 
 One invariant: an event is either stored under its first key before the stream's writes are held, or its writer also writes the new key.
-The cluster copies the first kind, and deduplication removes the overlap. Producers at first wrote the key from the `apply` on, which [misordered events](bug-rekey-copy-follows-live-event.md).
+The cluster copies the first kind, and deduplication removes the overlap. Producers at first wrote the key from the `apply` on, which [misordered events](bugs/added-keys/rekey-copy-follows-live-event.md).
 
 | question | chosen | rejected, and why |
 | --- | --- | --- |
@@ -30,7 +30,7 @@ A Bloom filter of each partition's aliases selects those events.
 ## Declared sources
 
 A pending write that was encoded without the new key holds only its other keys' partitions. Earlier reports have already passed it in the new key's partition, and claims never
-decrease, so no client can repair that. A view of an added key therefore takes the oldest partition of each report that [does not state that key](bug-stalled-partition-stales-added-key.md).
+decrease, so no client can repair that. A view of an added key therefore takes the oldest partition of each report that [does not state that key](bugs/added-keys/stalled-partition-stales-added-key.md).
 
 ## Wrong guesses
 

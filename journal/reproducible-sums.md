@@ -24,7 +24,7 @@ Which bins survive depends only on the largest term, and a bin's content only on
   It is now an ordinary accumulator, with partial aggregates and rollups, and a read takes one `exp` instead of one for each bucket.
   The division by the read's weight uses 62 bits, so one event of age 0 returns its exact value.
 
-The cost: 1e100 + 1 + 1 - 1e100 was 2, and is now 0, as in a plain sum. Up to 1e37 it stays 2. [A later fix](bug-sum-drops-small-terms.md) keeps the dropped terms.
+The cost: 1e100 + 1 + 1 - 1e100 was 2, and is now 0, as in a plain sum. Up to 1e37 it stays 2. [A later fix](bugs/views-and-catalog/sum-drops-small-terms.md) keeps the dropped terms.
 
 A section in the new encoding starts with a varint of non-minimal length. Earlier sections are converted when they are read, and keep their rounding until they expire.
 

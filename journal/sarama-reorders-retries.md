@@ -42,7 +42,7 @@ Only events with equal times, or from a fast clock, are affected, since features
 **Wrong guess.** From the code, the sequence 0 looked like the whole cause. Running 1.46.3 refuted that.
 
 **A node's bug.** After it raises its epoch, Sarama sends a request with no topic before a retry. The node closed the connection,
-[for the sake of KafkaJS](bug-kafkajs-empty-request-loses-events.md), so Sarama repeated both until the run ended. Such a request now gets a retriable error.
+[for the sake of KafkaJS](bugs/kafka-and-topics/kafkajs-empty-request-loses-events.md), so Sarama repeated both until the run ended. Such a request now gets a retriable error.
 Four producers that sent one then continued, at one record a request. Nine KafkaJS producers, made to send two each, retried all of them.
 
 **Tests.** `ProduceHandlerTest.refusesABatchOfAnEarlierEpochOnceALaterOneIsStored` and `refusesAnEarlierEpochOnTheConnectionThatStoredItsPredecessor`. `keepsTheOrderOfRetriesThatTheProducerHasRenumbered` is an expected failure.

@@ -1,12 +1,12 @@
 # A bound is a sum of clocks
 
-**Problem.** A `session` read compared its node's clock with a peer's. [Consecutive suspensions cancel](bug-consecutive-suspensions-cancel.md)
+**Problem.** A `session` read compared its node's clock with a peer's. [Consecutive suspensions cancel](bugs/clocks-and-sources/consecutive-suspensions-cancel.md)
 in any comparison, and an independent tester (a model) got a false `FRESH` that way. Each repair had added a detector.
 
 **Rule.** If one machine is suspended at a time, the true age is at most the sum of `n` machines' elapsed times, divided by `n - 1` (`ClockSum`). Each time runs from
 a reading before the proof to one after the start of the read. Nothing has to be detected.
 
-**Floor.** [No system can give less](bug-suspensions-hide-a-sources-age.md#no-system-can-give-a-lower-bound) than 1.5 times the proof's age on three machines, or twice beside a dead one.
+**Floor.** [No system can give less](bugs/clocks-and-sources/suspensions-hide-a-sources-age.md#no-system-can-give-a-lower-bound) than 1.5 times the proof's age on three machines, or twice beside a dead one.
 So the ages of a56d9d96, which used one clock, need younger proofs. Its 2 s until a leaderless partition is stale, or for a decision's retry, cannot return.
 
 ## Readings without frames

@@ -1,7 +1,7 @@
 # The audit of release 0.3.0
 
 Two independent testers (models) tried the newest features together, and found eight bugs. Five involved `erase`, two a restore, and one a decision's fallback.
-Each is fixed with a test, and was tried again by its finder. The fixes are in [erasure](erasure.md), [rekeying](rekeying.md), [the object store](object-store.md) and [the fallback](bug-latest-read-lacks-its-event.md).
+Each is fixed with a test, and was tried again by its finder. The fixes are in [erasure](erasure.md), [rekeying](rekeying.md), [the object store](object-store.md) and [the fallback](bugs/clients-and-sessions/latest-read-lacks-its-event.md).
 
 | check | build | result |
 | --- | --- | --- |

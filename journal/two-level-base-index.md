@@ -1,6 +1,6 @@
 # A two-level index of a base
 
-[Coalescing blocks](bug-base-indexes-exceed-memory-limit.md) kept the indexes of bases near `memory_limit`, but a read then took a block of up to 1/32
+[Coalescing blocks](bugs/memory-and-overload/base-indexes-exceed-memory-limit.md) kept the indexes of bases near `memory_limit`, but a read then took a block of up to 1/32
 of the heap, the larger blocks stayed in the file, and at that size the indexes grew linearly again.
 
 The file format is unchanged. A leaf is a run of the file's index entries, at least 64 and 2 KiB. Opening or writing a file builds a root with each

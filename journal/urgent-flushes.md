@@ -40,7 +40,7 @@ The first three were switched every second within one run.
 | Frames leave before the sync too, so that the syncs overlap; 3 ms | The same median, 12.3, and the same CPU. |
 | Aligned rounds of 4 ms: all nodes send, sync once, reply and confirm | 11.6 against 12.3, and 0.02 core less. It needs three frames for each peer, which large clusters cannot afford. |
 | A tick's steps yield to frames for 3 ms | No gain. |
-| `O_DIRECT` with `O_DSYNC` | In a bare loop, 1.00 ms instead of 1.08, and 258 µs of CPU instead of 313. It would need another defense against [SIGKILL](bug-sigkill-reported-as-wal-damage.md). |
+| `O_DIRECT` with `O_DSYNC` | In a bare loop, 1.00 ms instead of 1.08, and 258 µs of CPU instead of 313. It would need another defense against [SIGKILL](bugs/status-and-commands/sigkill-reported-as-wal-damage.md). |
 | Followers build their id tables only on election | By calculation, a stall of 50 ms at the nominal load, and more in proportion. Not built. |
 
 The kept intervals were not compared with the earlier ones in alternating runs. No run above met either target of a decision.

@@ -23,7 +23,7 @@ visibility by up to 133 ms, where a relay adds 20.
 A group has half the square root of the node count, which balances the two hops. A relay also holds the responses for its next round.
 Otherwise each frame from a leader would become about seven frames to producers.
 
-A relayed write is the forwarded write that [a cut link](bug-cut-link-blocks-writes.md) already needed, so order and duplicates have no new rule.
+A relayed write is the forwarded write that [a cut link](bugs/consensus-and-membership/cut-link-blocks-writes.md) already needed, so order and duplicates have no new rule.
 Only a batch's first attempt is relayed. Probes for the leader start after 200 ms instead of 50, or most relayed batches would cause them.
 
 ## Limits

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Delivers a session's results for one key in the order of their offsets, so that no position is
  * overtaken. The order has a timeout. Only {@link Session.KeyFloor} keeps offsets from decreasing,
  * and it turns an overtaken position into a {@code latest} read. See
- * journal/bug-position-below-concurrent-result.md.
+ * journal/bugs/clients-and-sessions/position-below-concurrent-result.md.
  */
 final class DeliveryOrder {
   /** How long a slow call, or a stalled partition, may delay another call's result. */

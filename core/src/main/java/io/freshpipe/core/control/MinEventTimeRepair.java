@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Lowers the {@link Feature#minEventTime} of features that were applied while most clocks were
  * ahead. Their rows lack events, so their groups get new ids, and every replica builds them again.
- * See journal/bug-feature-keeps-wrong-horizon.md.
+ * See journal/bugs/views-and-catalog/feature-keeps-wrong-horizon.md.
  */
 public final class MinEventTimeRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(MinEventTimeRepair.class);

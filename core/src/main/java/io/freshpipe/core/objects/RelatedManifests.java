@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What another history has stored of a partition whose log starts like the reader's. After a
  * recovery from old disks, it has the successors of the objects that were deleted since. See
- * journal/bug-recover-loses-merged-history.md.
+ * journal/bugs/disks-and-recovery/recover-loses-merged-history.md.
  *
  * @param owner the history id of the newest manifest
  * @param sharedOffset both logs have the same records up to this offset

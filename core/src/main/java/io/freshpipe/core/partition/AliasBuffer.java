@@ -10,7 +10,7 @@ import java.util.List;
 /**
  * The live duplicates of one step that have no live copy with their event time. They follow the
  * step's other records, whose offsets are thus unchanged. See
- * journal/bug-resent-duplicate-counts-twice.md.
+ * journal/bugs/duplicates-and-order/resent-duplicate-counts-twice.md.
  */
 final class AliasBuffer {
   private final List<ByteWriter> entries = new ArrayList<>();

@@ -14,7 +14,7 @@ import java.util.Map;
  * A leader's order times for future-dated records. Such a record is ordered at its log append time,
  * or at the highest order time of its key's earlier live records if that is later. No order time
  * exceeds its log append time by more than {@code MAX_ORDER_LEAD_MILLIS}. See
- * journal/bug-other-keys-clock-hides-events.md.
+ * journal/bugs/clocks-and-sources/other-keys-clock-hides-events.md.
  */
 final class OrderCaps {
   // The caps above minCap that a key needs. A collision can only raise one.

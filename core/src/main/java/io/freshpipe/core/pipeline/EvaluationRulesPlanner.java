@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Records the {@link EvaluationRules} once a view needs them, and finds the groups with earlier
- * ones. See journal/bug-jdk-zone-rules-split-replicas.md.
+ * ones. See journal/bugs/views-and-catalog/jdk-zone-rules-split-replicas.md.
  */
 public final class EvaluationRulesPlanner {
   /** A {@code stddev} is among them for the rounded buckets that release 0.2.0 stored. */

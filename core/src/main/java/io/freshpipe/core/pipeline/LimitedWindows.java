@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Handles the windows that start before their stream's horizon, as under a limited extension of the
  * retention. Such a feature skips {@link ExpiredRecords} instead of having a minimum event time, so
  * it counts the earlier events that a repeated extension admits. See
- * journal/bug-limited-extension-stays-limited.md.
+ * journal/bugs/views-and-catalog/limited-extension-stays-limited.md.
  */
 public final class LimitedWindows {
   private LimitedWindows() {}

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each replica stores its own {@link StartIds} and those of its peers. It is <em>rolled
  * back</em> while it lacks an id that a peer has for it, and adopts those ids once it is repaired.
- * See journal/bug-restored-majority-moves-session-backward.md.
+ * See journal/bugs/backup-and-restore/restored-majority-moves-session-backward.md.
  */
 final class RollbackCheck {
   private final RaftHost host;

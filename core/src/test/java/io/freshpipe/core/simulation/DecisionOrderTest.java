@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Concurrent payments of one merchant, of which some have a card on a slow partition. See
- * journal/bug-position-below-concurrent-result.md.
+ * journal/bugs/clients-and-sessions/position-below-concurrent-result.md.
  */
 class DecisionOrderTest {
   private static final long LATE_AGE_MILLIS = 600_000;

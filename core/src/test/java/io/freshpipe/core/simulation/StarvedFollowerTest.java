@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * One node is paused, and another gets little CPU time. See
- * journal/bug-starved-follower-blocks-writes.md.
+ * journal/bugs/memory-and-overload/starved-follower-blocks-writes.md.
  */
 class StarvedFollowerTest {
   private static final long STALL_NANOS = 700 * MILLISECOND;

@@ -54,7 +54,7 @@ final class RetransmissionOptions {
   /**
    * Selects the CUBIC congestion control, if the kernel permits it. After a rise in delay, BBR
    * keeps the window of the former round trip for up to 10 s
-   * (journal/bug-slow-network-elects-no-leader.md).
+   * (journal/bugs/consensus-and-membership/slow-network-elects-no-leader.md).
    */
   static void selectCubic(Channel channel) {
     try {
