@@ -3,7 +3,8 @@ package io.freshpipe.core.admission;
 /**
  * Lowers the minimum byte rates of background work while they exceed a disk's spare bandwidth. A
  * long delay is accepted as the disk's baseline only if it does not fall without that work, and
- * only until that work raises it. See journal/bugs/disks-and-recovery/replay-saturates-slow-disk.md.
+ * only until that work raises it. See
+ * journal/bugs/disks-and-recovery/replay-saturates-slow-disk.md.
  */
 final class DiskSaturationLimit {
   private static final double MIN_FRACTION = 0.02;

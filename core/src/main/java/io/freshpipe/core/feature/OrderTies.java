@@ -8,7 +8,8 @@ import java.util.Objects;
 /**
  * Keeps the log order of a capped value and the earlier live values with its order time. A row has
  * no offsets, and {@link CappedValues} precede all other values of their rank, so those earlier
- * values join them first. See journal/bugs/duplicates-and-order/capped-event-between-equal-times.md.
+ * values join them first. See
+ * journal/bugs/duplicates-and-order/capped-event-between-equal-times.md.
  */
 final class OrderTies {
   private OrderTies() {}

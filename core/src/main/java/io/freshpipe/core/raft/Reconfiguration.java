@@ -95,8 +95,9 @@ record Reconfiguration(List<Integer> voters, long epoch) {
   /**
    * Returns whether the remaining voters form a quorum only with the leader, and none of them is
    * down. Stepping down would then only add an election to the load of a slow follower
-   * (journal/bugs/memory-and-overload/starved-follower-blocks-writes.md). A voter does not remain if it fell silent
-   * while the leader still had its quorum, or if it has kept running since then without following.
+   * (journal/bugs/memory-and-overload/starved-follower-blocks-writes.md). A voter does not remain
+   * if it fell silent while the leader still had its quorum, or if it has kept running since then
+   * without following.
    */
   static boolean isIrreplaceable(
       Leadership leadership, RaftLog log, long commitIndex, RaftHost host) {

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A restored replica does not wait for one voter that it has refused ever since the restore,
  * since the two have formed no quorum. In a pair with that voter, it waits for those that the
- * {@link PairOverride} adds instead. See journal/bugs/backup-and-restore/revocation-blocks-restore.md.
+ * {@link PairOverride} adds instead. See
+ * journal/bugs/backup-and-restore/revocation-blocks-restore.md.
  *
  * <p>A node can have two live processes, which must never both have a quorum. So the reports must
  * agree on each voter's incarnation, and a second set is requested once the first is complete. A

@@ -11,7 +11,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A restore has discarded a producer's event. See journal/bugs/backup-and-restore/producer-unaware-of-restore.md. */
+/**
+ * A restore has discarded a producer's event. See
+ * journal/bugs/backup-and-restore/producer-unaware-of-restore.md.
+ */
 class ProducerAfterRestoreTest {
   private static final String CARD = "c-1";
 

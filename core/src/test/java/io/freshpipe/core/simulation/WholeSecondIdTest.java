@@ -12,7 +12,10 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Rows with one id in one second. See journal/bugs/duplicates-and-order/whole-second-hides-reused-id.md. */
+/**
+ * Rows with one id in one second. See
+ * journal/bugs/duplicates-and-order/whole-second-hides-reused-id.md.
+ */
 class WholeSecondIdTest {
   @AutoClose
   private final DirectedCluster nodes =
