@@ -373,7 +373,11 @@ final class LogObserver {
       for (TrueRecord record :
           TrueRecord.decodeBatch(batch, truth.records.size() + 1L, acceptedNanos)) {
         int partitionCount = truth.splitPoint.partitionCount();
-        if (partitionCount > 0 && record.computePartition(partitionCount) != group.getGroupId()) {
+        // The marker after a release of staged records belongs to its log, and has no key.
+        boolean isReleaseMarker = record.streamId() == 0 && record.key().isEmpty();
+        if (partitionCount > 0
+            && !isReleaseMarker
+            && record.computePartition(partitionCount) != group.getGroupId()) {
           throw new InvariantViolation(
               "a split partition takes only its own keys",
               "partition " + group.getGroupId() + " committed " + record);
