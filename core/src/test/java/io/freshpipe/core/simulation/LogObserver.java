@@ -374,7 +374,7 @@ final class LogObserver {
           TrueRecord.decodeBatch(batch, truth.records.size() + 1L, acceptedNanos)) {
         int partitionCount = truth.splitPoint.partitionCount();
         // The marker after a release of staged records belongs to its log, and has no key.
-        boolean isReleaseMarker = record.streamId() == 0 && record.key().isEmpty();
+        boolean isReleaseMarker = record.streamId() == 0 && record.eventId().isEmpty();
         if (partitionCount > 0
             && !isReleaseMarker
             && record.computePartition(partitionCount) != group.getGroupId()) {
