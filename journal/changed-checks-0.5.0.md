@@ -45,3 +45,5 @@ The client accepts a looser bound to save clock requests. docs/guarantees.md say
 | Cases of 0.3.0 nodes beside newer ones, and their mutations | Such clusters are unsupported. `ThirdLevelData` and the archives of `DataCompatibilityTest` still test data from feature level 3. |
 
 `ClientHistory`, `NodeLoopOrderTest`, `StallingNodesTest`, `StalledPartitionTest` and the workloads have no changed line. `HedgeBudgetTest` was renamed to `AttemptBudgetTest`.
+
+The simulator's check that a split partition takes only its own keys exempts a rekey's release marker, which has no key. Four of 2,500 seeds failed only on that record. A second review (a model) found that no other record matches.

@@ -15,3 +15,101 @@ Twelve machines showed no stall of writes, and have 11 peers for each node inste
 5. Does one crash still stall writes there?
 
 A 15-minute run with three faults, and 0.4.0 on the same machines, then gives the figure of the main job.
+
+## Method
+
+[`bench/machines`](../docs/development/bench.md#separate-machines) ran every cluster with TLS, three zones, day-35 rows, 4% of the true history before the last day, 80 decision clients, 20 producers and three uncapped replays.
+Nodes had two cores and the unit's CPU weight, and generators eight cores. The *floor* is the late share of a hedged echo on the same machines. A generator is *quiet* if its floor is at most 0.05%.
+From cd9d1be4 on, a promoted version has the live load's keys, so its promotion costs more than in the runs of 0.4.0. No run had a violation.
+
+## Twelve machines
+
+Three sets of machines ran both builds, two of them b69bfe77 first. Each run had 60 s at the nominal load and then 40 s at 1.5 times it. One run of 0.4.0 was not `valid`. Cells list the three sets.
+
+| | 0.4.0 | b69bfe77 |
+| --- | --- | --- |
+| Nominal load: late at quiet generators, % | 0.48; 0.24; 0.25 | 0.004; 0.026; 0.014 |
+| At all generators (the floor) | 4.4 (2.8); 4.4 (2.9); 13.4 (11.8) | 4.2 (3.3); 0.28 (0.36); 0.82 (0.71) |
+| 1.5 times: late at quiet generators | 1.7; 13.3; 2.8 | 0.33; 0; 0.51 |
+| At all generators (the floor) | 5.0 (1.1); 16.9 (1.7); 11.0 (4.1) | 0.80 (0.50); 3.8 (3.1); 9.7 (6.8) |
+| Late in the first 10 s of load | 89; 94; 85 | 43; 44; 39 |
+| Frames a decision | 4.6; 4.9; 4.4 | 2.5; 2.6; 2.6 |
+| Context age p50, ms | 131; 157; 123 | 141; 144; 166 |
+| Nominal load: the loop running; waiting for a CPU | 0.51-0.54; 0.27-0.28 | 0.38-0.39; 0.15-0.17 |
+| TCP segments that a node receives, with the tunnel's own | 14,100-15,500 | 9,500-9,900 |
+
+These are all changes together. [Pacing](pacing-interval.md), [the budget](attempt-budget.md), [ids](recent-ids.md), [seals](shared-segments.md) and [hot rows](hot-rows.md) each have a figure of their own, from one machine or a model.
+
+At 0.4.0, sockets and TLS took about a third of the loop's samples, reads 22%, flushes 13%, and ticks with their folds 11%. A crash stalled no write for over 3.6 s, at either load.
+
+## A hundred machines: where the time goes
+
+Each column is one run at 300,000 events and 60,000 decisions a second. The first two shared their machines, and had one crash. The third had a crash, a pause of 20 s and an isolation of 30 s, in turn.
+Its machines were not screened for steal time, and a control run of 0.4.0 on them was lost, both through a mistake in the set-up. The review measured 13 and 16% for 0.4.0, on other machines and with 10% of the history.
+
+| | 4d54dd68, 260 s | 0413c6da, 260 s | d00a674b, 900 s | limit |
+| --- | --- | --- | --- | --- |
+| Late; the floor, % | 2.01; 1.37 | 1.71; 1.18 | 1.40; 1.11 | The floor |
+| The same at quiet generators (their count, of 20) | 0.097; 0.010 (4) | 0.072; 0.029 (2) | 0.032; 0.021 (3) | |
+| Decision p50; p99, ms | 8.0; 69 | 8.4; 64 | 7.3; 59 | 6.4; 52, the echo's in the third run |
+| Acknowledgment p50; p99.9; slowest | 83; 1,028; 2,136 | 85; 793; 1,887 | 81; 742; 2,154 | |
+| Frames a decision | 3.04 | 3.01 | 3.06 | 3 |
+| Late in the first three 10 s of load | 61; 25; 6 | 59; 27; 9 | 33; 10; 10 | 3; 4; 8, the floor in the third run |
+| A restart, to ready, s | 36 | 38 | 25 | |
+| **A node's two cores** | | | | |
+| Computing; system calls | 0.79; 0.17 | 0.81; 0.17 | 0.78; 0.16 | |
+| Outside the JVM, mostly the network's tunnel | 0.48 | 0.48 | 0.48 | |
+| Stolen; idle | 0.15; 0.41 | 0.13; 0.41 | 0.13; 0.45 | |
+| The loop: running; waiting for a CPU | 0.39; 0.16 | 0.40; 0.16 | 0.38; 0.15 | [0.18](node-cpu.md) |
+| Replay; sealing | 0.39; 0.03 | 0.40; 0.03 | 0.40; 0.03 | |
+| Disk: MB/s read; written; share of time busy | 33; 12; 9% | 39; 12; 10% | 42; 15; 10% | |
+
+Without its uncapped replays, the JVM takes 0.54 core, against a limit of 0.25.
+
+| full replay in the third run | seconds until 50%; 90% of the nodes had finished | until its promotion | until the last node had |
+| --- | --- | --- | --- |
+| card, version 3 | 381; 458 | 545 | 638 |
+| device, version 3 | 217; 283 | 331 | 327 |
+| merchant, version 3 | 53; 84 | 97 | 90 |
+
+Nodes' progress is sampled every 10 s. The card view's last node finished after the promotion, which a starved replica no longer delays. Why that node was last was not traced.
+
+**What stands in the way.**
+
+- *Late decisions* are 1.3 times the floor, and the floor is the generators' steal time.
+- *Context age p99.9* was 617, 660 and 684 ms at the quiet generators, and *acknowledgments* miss their targets. In the second run, the stalls that nodes logged were at random places in the code, and two machines had half of them apart from the restarted node's. That points to the hypervisor. A stalled leader delays its partitions' writes and proofs.
+- *The cold start* still has late decisions, and some writes of its first 10 s failed. [The warm-up](cold-start.md) covers only reads, and the generators are cold too.
+- No crash stalled writes for over 2.2 s. [The earlier stall](write-stall-after-crash.md) was already absent before its fix, in the first run, so its cause stays unconfirmed.
+
+## Decisions with `write`
+
+This is the largest gap. Each row is one run.
+
+| machines | build | late; the floor | p50, ms |
+| --- | --- | --- | --- |
+| 100 | a93dbb19 | 29%; 0.9% | 68 |
+| 12 | 0.4.0 | 47%; 0 | |
+| 12, of which two lost 1.4 and 0.7 cores to the hypervisor | ff7b97c1 | 21%; 0.04%. In its calmest 20 s, 5% | 51 |
+
+Such a decision waits for three particular leaders, so no hedge avoids a stalled machine. A third of the failures were refusals, although the mean loop had spare time.
+[Pacing](pacing-interval.md) counts the waits, but they have not been timed.
+
+## One machine
+
+`run-in-namespaces` gave each of three nodes one CPU, which it shared with a socat tunnel that took a fifth of it. There were no replays. Each row is one run of 20 s, after 80 s, on a machine with other load.
+
+| build | clients; producers | load factor | late | frames a decision |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 80; 20 | 1.5 | 0.02% | 3.3 |
+| 0.4.0 | 3; 3 | 2.2 | 0 | 2.1 |
+| 0.4.0 | 80; 20 | 2.2 | 91% | 5.4 |
+| d00a674b | 80; 20 | 2.2 | 0.15% | 2.5 |
+
+So the number of clients causes the collapse here too. In it the generator also fell behind, by 6.6 s at p99, and an earlier attempt exhausted its heap of 4 GiB.
+
+## Wrong guesses
+
+- **That twelve machines would show 13% late decisions.** With the CPU weight and faster processors, 0.4.0 had 0.1% in its calm seconds. The overload needed 1.5 times the load, or noisier machines.
+- **That the busiest merchant's partition is worse than the others.** It leads the list of late decisions only because 8% of all decisions read it.
+- **That replays delay the tunnel.** The floor's median was 6.4 to 6.8 ms while they were idle, and 6.2 to 7.7 beside them.
+- **That the nodes set the late share.** The generators do: the hypervisor took 0.3 to 2.6 of their eight cores, and their floors ranged from 0 to 11% in one run.
