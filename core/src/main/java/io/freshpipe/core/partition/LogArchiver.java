@@ -31,6 +31,8 @@ final class LogArchiver {
   private final PartitionHost host;
   private IndexedWatermark sealedMark;
   private IndexedWatermark previousSealedMark;
+  // The last result of findSealableMark, so that no call reads all unsealed entries again.
+  private IndexedWatermark sealableMark;
   private long sealedNanos;
   private long sealDeadlineNanos;
   // When a follower stops waiting for an offer, and when it stops waiting for a copy.
@@ -51,6 +53,7 @@ final class LogArchiver {
     this.host = host;
     sealedMark = snapshotWatermark;
     previousSealedMark = snapshotWatermark;
+    sealableMark = snapshotWatermark;
     firstSealDiscountBytes =
         host.getRuntime().random().nextLong(host.getLimits().getTuning().sealBytes());
   }
@@ -67,8 +70,9 @@ final class LogArchiver {
     endSeal();
   }
 
-  /** Starts a seal if enough entries up to {@code committedMark} have collected. */
-  void sealIfDue(IndexedWatermark committedMark, long nowNanos) {
+  /** Starts a seal if enough committed entries have collected. */
+  void sealIfDue(long nowNanos) {
+    IndexedWatermark committedMark = findSealableMark();
     requestPeerSealsIfDue(nowNanos);
     if (nowNanos >= copyDeadlineNanos) {
       endSeal();
@@ -184,6 +188,23 @@ final class LogArchiver {
       copyDeadlineNanos = Long.MAX_VALUE;
       log.getHistory().getSharing().abandonSealCopy();
     }
+  }
+
+  /** Returns the log's mark, or an earlier one that precedes the first pending staged record. */
+  private IndexedWatermark findSealableMark() {
+    IndexedWatermark mark = log.getMark();
+    long pendingOffset = log.getStaging().findFirstPendingOffset(mark.getOffset());
+    if (pendingOffset > mark.getOffset()) {
+      sealableMark = mark;
+      return mark;
+    }
+    if (sealableMark.index() < sealedMark.index()) {
+      sealableMark = sealedMark;
+    }
+    while (sealableMark.getOffset() < pendingOffset - 1) {
+      sealableMark = sealableMark.advance(log.getBatch(sealableMark.index() + 1));
+    }
+    return sealableMark;
   }
 
   private boolean isSealing() {

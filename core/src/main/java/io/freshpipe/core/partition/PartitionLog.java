@@ -4,8 +4,6 @@ import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.StageGate;
 import io.freshpipe.core.freshness.Watermark;
-import io.freshpipe.core.history.HistoryContext;
-import io.freshpipe.core.history.OldestEventTimes;
 import io.freshpipe.core.history.PartitionHistory;
 import io.freshpipe.core.history.RecoveredLog;
 import io.freshpipe.core.history.SegmentOffer;
@@ -23,14 +21,9 @@ import io.freshpipe.protocol.catalog.ErasureProgress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.record.RecordBatch;
-import io.freshpipe.protocol.record.RecordCursor;
-import io.freshpipe.protocol.record.StagedRecord;
-import io.freshpipe.protocol.rejected.RejectedFormat;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,10 +32,6 @@ import org.jspecify.annotations.Nullable;
  * and log append times, removes duplicates, seals history, and publishes the log's watermark.
  */
 public final class PartitionLog implements RaftListener {
-  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-  private static final int MAX_TAIL_SEALS = 8;
-  private static final long MAX_IDLE_UNACCOUNTED_BYTES = 2048;
-  private static final long MIN_TAIL_LIMIT_BYTES = 32 << 20;
   private static final long MAX_BACKFILL_UNPROCESSED_BYTES = 1 << 20;
 
   private final PartitionHost host;
@@ -53,43 +42,23 @@ public final class PartitionLog implements RaftListener {
   private final LogStartTracker starts;
   private final ManifestTracker manifests;
   private final SplitTracker splits;
-  private final StagingTracker staging = new StagingTracker();
   private final SplitParent splitParent;
   private final SplitChild splitChild;
   private final WalPurger purger;
   private final ErasedIdCollector erasedIds;
   private final @Nullable StoreMaintenance storeMaintenance;
   private final WriteQueue writes;
-  private final StageGate<Commit> gate = new StageGate<>();
   private final RecentIdsMaintainer recentIds;
-  private final OldestEventTimes oldestEventTimes = new OldestEventTimes();
-  private final Map<Integer, Long> lastRejectedOffsets = new HashMap<>();
-
-  private @Nullable OfferedSnapshot offeredSnapshot;
   private final RecentEntries recentEntries;
-  private IndexedWatermark mark;
-  // The last result of findSealableMark, so that no call reads all unsealed entries again.
-  private IndexedWatermark sealableMark;
-  private long lastOffset;
-  private long lastLogAppendTime;
-  // The entry that ends at lastOffset, or 0 if that is unknown, and its log append time.
-  private long lastBatchIndex;
-  private long lastBatchLogAppendTime;
-  private long logTime;
-  // Since when commits are unpublished, if any are, and that age at the last call of onProgress.
-  private long unpublishedSinceNanos = Long.MAX_VALUE;
-  private long publicationLagNanos;
-  private boolean isProofWithheld;
-  private boolean isHistoryComplete;
+  private final LogEnd end;
+  private final LogPublisher publisher;
+  private final LogMemory memory;
+  private final HistoryUpdater historyUpdater;
+
   // Sampled by housekeeping, since every reply to the leader needs them.
   private boolean isServing;
   private boolean hasColdRows;
   private long sampledProcessedIndex;
-
-  private long maintenanceDeadlineNanos = Long.MIN_VALUE;
-  private long maintainedVersion;
-  private long accountedTailBytes;
-  private long accountedIdBytes;
 
   /** The stages that follow the log. */
   public interface Downstream {
@@ -124,19 +93,16 @@ public final class PartitionLog implements RaftListener {
     SlicedTask<?> createBaseDeletion(long afterOffset);
   }
 
-  private record Commit(long commitIndex, long readableIndex, long proofNanos, long sampledNanos) {}
-
-  /** A base that waits until the history after {@code replicatedOffset} is on this replica. */
-  private record OfferedSnapshot(long index, long offset, long replicatedOffset) {}
-
   public PartitionLog(PartitionHost host, GroupStorage storage, Downstream downstream) {
     this.host = host;
     this.downstream = downstream;
 
     group = new RaftGroup(host.getReplication(), storage, this);
 
-    mark = SnapshotStateCodec.decodeMark(group.getSnapshot());
-    sealableMark = mark;
+    publisher = new LogPublisher(this, host, downstream);
+    IndexedWatermark mark = publisher.getMark();
+    end = new LogEnd(storage.getGroupId(), mark);
+    memory = new LogMemory(group, host);
     starts = new LogStartTracker(group, host.getLocalHistory(), host.getRuntime().random());
     manifests = new ManifestTracker(group);
     splits = new SplitTracker(group);
@@ -148,11 +114,10 @@ public final class PartitionLog implements RaftListener {
     archiver = new LogArchiver(this, host, mark);
     writes = new WriteQueue(this, host);
     recentIds = new RecentIdsMaintainer(this, host);
-    lastOffset = mark.getOffset();
-    lastLogAppendTime = mark.getLogAppendTime();
-    collectBatches(lastOffset, group.getLastIndex()).forEach(this::trackLastBatch);
-    trackSplitPoint(splits.getLastPoint());
-    recentIds.addUncountedRange(Long.MIN_VALUE, lastLogAppendTime);
+    historyUpdater = new HistoryUpdater(this, host, downstream, recentIds);
+    collectBatches(mark.getOffset(), group.getLastIndex()).forEach(end::addRecords);
+    end.addSplitPoint(splits.getLastPoint());
+    recentIds.addUncountedRange(Long.MIN_VALUE, end.getLogAppendTime());
     List<RecordBatch> committedBatches =
         collectBatches(mark.getOffset(), group.getDurableCommitIndex());
     long committedOffset =
@@ -197,12 +162,12 @@ public final class PartitionLog implements RaftListener {
   }
 
   public StageGate<?> getGate() {
-    return gate;
+    return publisher.getGate();
   }
 
   /** Returns the log's watermark. */
   public IndexedWatermark getMark() {
-    return mark;
+    return publisher.getMark();
   }
 
   public LogStartTracker getStarts() {
@@ -223,8 +188,8 @@ public final class PartitionLog implements RaftListener {
 
   /** Returns whether a child has all that it has skipped, and as the leader has uploaded it. */
   public boolean isIndependentOfParent() {
-    return splits.findSkipIndex(mark.index()) == Long.MAX_VALUE
-        && isHistoryComplete
+    return splits.findSkipIndex(getMark().index()) == Long.MAX_VALUE
+        && historyUpdater.isComplete()
         && recentIds.isLoaded()
         && (storeMaintenance == null
             || !group.isLeader()
@@ -234,11 +199,11 @@ public final class PartitionLog implements RaftListener {
   boolean hasRowsAndIds() {
     return isServing
         && recentIds.isLoaded()
-        && splits.findSkipIndex(mark.index()) == Long.MAX_VALUE;
+        && splits.findSkipIndex(getMark().index()) == Long.MAX_VALUE;
   }
 
   private boolean isAwaitingSwitch() {
-    SplitPoint point = splits.getPoint(mark.index());
+    SplitPoint point = splits.getPoint(getMark().index());
     return host.getSplit().phase() == PartitionSplit.Phase.SWITCHING
         && (point.isCopying() || point.partitionCount() < host.getPartitionCount());
   }
@@ -266,7 +231,7 @@ public final class PartitionLog implements RaftListener {
   public boolean canHaveEventBefore(int streamId, long timeMillis) {
     return !history.covers(0, getSealedMark().getOffset())
         || history.hasEventBefore(streamId, timeMillis)
-        || oldestEventTimes.hasEventBefore(streamId, timeMillis);
+        || end.hasEventBefore(streamId, timeMillis);
   }
 
   /**
@@ -274,7 +239,7 @@ public final class PartitionLog implements RaftListener {
    * has held.
    */
   public Map<Integer, Long> getLastRejectedOffsets() {
-    return lastRejectedOffsets;
+    return end.getLastRejectedOffsets();
   }
 
   public void submitWrite(Request.Write request, Consumer<Response> reply) {
@@ -296,8 +261,7 @@ public final class PartitionLog implements RaftListener {
 
   /** Returns whether, just after a tick, nothing waits for the next one. */
   public boolean isQuiescent(long nowNanos) {
-    return unpublishedSinceNanos == Long.MAX_VALUE
-        && !isProofWithheld
+    return publisher.isCurrent()
         && !isAwaitingSwitch()
         && !writes.hasWaitingWrites()
         && group.isQuiescent(nowNanos);
@@ -308,10 +272,10 @@ public final class PartitionLog implements RaftListener {
     boolean isIdle =
         group.isSettled()
             && findImpairment() == null
-            && offeredSnapshot == null
+            && !historyUpdater.hasOfferedSnapshot()
             && archiver.isIdle()
             && !host.getSplit().hasChildren()
-            && getTailBytes() - accountedTailBytes < MAX_IDLE_UNACCOUNTED_BYTES
+            && memory.isAccounted()
             && !host.getLimits().isIdSweepUrgent()
             && starts.findWriteBlockedReason() == null;
     group.setIdle(isIdle);
@@ -347,7 +311,7 @@ public final class PartitionLog implements RaftListener {
     isServing = downstream.isServing();
     hasColdRows = downstream.hasColdRows();
     sampledProcessedIndex = downstream.getProcessedIndex();
-    boolean isMaintenanceDue = checkMaintenanceDue(nowNanos);
+    boolean isMaintenanceDue = historyUpdater.checkMaintenanceDue(nowNanos);
     if (isMaintenanceDue) {
       updateHistoryContext();
     }
@@ -358,36 +322,17 @@ public final class PartitionLog implements RaftListener {
     }
     if (recentIds.isLoaded() && isMaintenanceDue) {
       recentIds.evictIds(writes.getLookups().computeEvictionLimit(), nowNanos);
-    } else if (!recentIds.isLoaded() && offeredSnapshot == null && isIdLoadDue()) {
+    } else if (!recentIds.isLoaded() && !historyUpdater.hasOfferedSnapshot() && isIdLoadDue()) {
       recentIds.loadIfCovered();
     }
     // The table is loaded from history and the unsealed entries, so no entry may move between them.
     if (!recentIds.isLoading() && history.isLoaded()) {
-      archiver.sealIfDue(findSealableMark(), nowNanos);
+      archiver.sealIfDue(nowNanos);
       archiver.compactIfDue(Math.min(sampledProcessedIndex, splitParent.getCopiedIndex()));
     }
     recentEntries.discardExpired(nowNanos, host.getLimits().canKeepCompactedEntries());
-    accountMemory(getTailBytes() + recentEntries.getCompactedBytes(), recentIds.getMemoryBytes());
-  }
-
-  /**
-   * Returns whether to visit history and the ids. A visit misses the CPU's cache many times, and
-   * finds little to do in a complete replica under unchanged metadata.
-   */
-  private boolean checkMaintenanceDue(long nowNanos) {
-    boolean isDue =
-        nowNanos >= maintenanceDeadlineNanos
-            || maintainedVersion != host.getMetadataVersion()
-            || !isHistoryComplete
-            || !recentIds.isLoaded()
-            || offeredSnapshot != null
-            || history.hasFinishedRewrite()
-            || host.getLimits().isIdSweepUrgent();
-    if (isDue) {
-      maintenanceDeadlineNanos = nowNanos + host.getLimits().getTuning().getMaintenanceNanos();
-      maintainedVersion = host.getMetadataVersion();
-    }
-    return isDue;
+    memory.accountUsage(
+        memory.getTailBytes() + recentEntries.getCompactedBytes(), recentIds.getMemoryBytes());
   }
 
   /** Stops the replica, and deletes its log and files. */
@@ -396,7 +341,7 @@ public final class PartitionLog implements RaftListener {
     splitParent.removeLink();
     splitChild.setLoading(false);
     archiver.endSeal();
-    accountMemory(0, 0);
+    memory.accountUsage(0, 0);
     recentIds.cancelLoad();
     erasedIds.cancelCollection();
     if (storeMaintenance != null) {
@@ -411,7 +356,7 @@ public final class PartitionLog implements RaftListener {
     manifests.addEntry(entry);
     SplitPoint point = splits.addEntry(entry);
     if (point != null) {
-      trackSplitPoint(point);
+      end.addSplitPoint(point);
     }
     RecordBatch batch = BatchSnapshot.decodeBatch(entry);
     if (batch == null) {
@@ -421,21 +366,8 @@ public final class PartitionLog implements RaftListener {
       }
       return;
     }
-    if (batch.firstOffset() != lastOffset + 1) {
-      throw new IllegalStateException(
-          "partition "
-              + group.getGroupId()
-              + ": entry "
-              + entry.index()
-              + " starts at offset "
-              + batch.firstOffset()
-              + ", but the last offset is "
-              + lastOffset);
-    }
-    boolean wasSealed = lastOffset == getSealedMark().getOffset();
-    trackLastBatch(batch);
-    lastBatchIndex = entry.index();
-    lastBatchLogAppendTime = batch.logAppendTime();
+    boolean wasSealed = end.getOffset() == getSealedMark().getOffset();
+    end.appendBatch(entry.index(), batch);
     if (wasSealed) {
       writes.getLookups().lowerEvictionLimits(batch.logAppendTime());
     }
@@ -455,75 +387,19 @@ public final class PartitionLog implements RaftListener {
     manifests.discardEntry(entry);
     SplitPoint point = splits.discardEntry(entry);
     if (point != null) {
-      lastOffset = point.previousOffset();
+      end.discardSplitPoint(point);
     }
     RecordBatch batch = BatchSnapshot.decodeBatch(entry);
-    if (batch == null) {
-      return;
+    if (batch != null) {
+      end.discardBatch(batch, getMark().getOffset());
+      recentIds.discardBatch(batch);
     }
-    if (batch.getLastOffset() != lastOffset || batch.firstOffset() <= mark.getOffset()) {
-      throw new IllegalStateException(
-          "partition %d: the discarded offsets %d to %d must end at the last offset %d, and follow the published offset %d"
-              .formatted(
-                  group.getGroupId(),
-                  batch.firstOffset(),
-                  batch.getLastOffset(),
-                  lastOffset,
-                  mark.getOffset()));
-    }
-    lastOffset = batch.firstOffset() - 1;
-    lastBatchIndex = 0;
-    recentIds.discardBatch(batch);
-    staging.discardFrom(batch.firstOffset());
   }
 
   @Override
   public void onProgress() {
     writes.checkCatalogs();
-    long nowNanos = host.getNowNanos();
-    Commit commit =
-        gate.delayCommit(
-            new Commit(
-                group.getCommitIndex(), group.getReadableIndex(), group.getProofNanos(), nowNanos),
-            nowNanos);
-    if (commit == null) {
-      unpublishedSinceNanos = Math.min(unpublishedSinceNanos, nowNanos);
-    } else {
-      unpublishedSinceNanos =
-          commit.sampledNanos() < nowNanos ? commit.sampledNanos() : Long.MAX_VALUE;
-    }
-    publicationLagNanos = Math.max(0, nowNanos - unpublishedSinceNanos);
-    if (commit == null) {
-      return;
-    }
-    long proofNanos =
-        starts.hasRecordedStart() && splits.getMinPartitionCount() <= host.getPartitionCount()
-            ? CatalogCheck.selectProof(
-                host, splitChild.limitProof(commit.proofNanos()), mark.watermark().proofNanos())
-            : mark.watermark().proofNanos();
-    isProofWithheld = proofNanos < commit.proofNanos() && !splitChild.isCopying();
-    if (isProofWithheld) {
-      requestTicks();
-    }
-    long readableIndex = Math.min(commit.readableIndex(), splits.findSkipIndex(mark.index()) - 1);
-    if (readableIndex > mark.index() || proofNanos > mark.watermark().proofNanos()) {
-      if (readableIndex > mark.index()) {
-        recentEntries.addCheckpoint(mark, nowNanos);
-      }
-      if (mark.index() < lastBatchIndex && lastBatchIndex <= readableIndex) {
-        // Decoding the entries would miss the CPU cache several times for each.
-        mark =
-            new IndexedWatermark(
-                lastBatchIndex,
-                new Watermark(lastOffset, lastBatchLogAppendTime, Watermark.NO_PROOF));
-      }
-      while (mark.index() < readableIndex) {
-        mark = mark.advance(getBatch(mark.index() + 1));
-      }
-      mark = mark.withProof(proofNanos);
-      downstream.onLogAdvanced();
-    }
-    writes.acknowledgeThrough(commit.commitIndex());
+    publisher.publishCommits(writes);
   }
 
   @Override
@@ -531,59 +407,42 @@ public final class PartitionLog implements RaftListener {
     writes.failAll();
   }
 
-  /**
-   * Requires the history that fewer than two other replicas have sealed. Otherwise this replica
-   * could lead without it, and make a follower discard the last copy of an acknowledged record.
-   */
   @Override
   public boolean prepareSnapshotInstall(LogSnapshot base, long replicatedOffset) {
-    long offset = SnapshotStateCodec.decodeMark(base).getOffset();
-    offeredSnapshot = new OfferedSnapshot(base.index(), offset, Math.min(offset, replicatedOffset));
-    return history.isLoaded() && history.covers(offeredSnapshot.replicatedOffset(), offset);
+    return historyUpdater.offerSnapshot(base, replicatedOffset);
   }
 
   @Override
   public void onSnapshotInstalled() {
-    mark = getSnapshotWatermark();
+    IndexedWatermark mark = getSnapshotWatermark();
     starts.loadStarts();
     manifests.loadManifests();
     splits.loadPoints();
-    staging.clear();
-    lastBatchIndex = 0;
-    lastOffset = mark.getOffset();
-    recentIds.addUncountedRange(lastLogAppendTime, mark.getLogAppendTime());
-    lastLogAppendTime = Math.max(lastLogAppendTime, mark.getLogAppendTime());
-    restartFromSnapshot();
+    recentIds.addUncountedRange(end.getLogAppendTime(), mark.getLogAppendTime());
+    end.restartFrom(mark);
+    restartFrom(mark);
   }
 
   /** Compacts the log through a committed skip. A follower that lacked it would need a snapshot. */
   private void applySkipIfDue() {
-    long index = splits.findSkipIndex(mark.index());
+    long index = splits.findSkipIndex(getMark().index());
     if (index <= group.getDurableCommitIndex()
         && index <= group.getReadableIndex()
         && index <= group.getReplicatedIndex()) {
       SplitPoint skip = splits.getPoint(index);
-      mark =
+      IndexedWatermark mark =
           new IndexedWatermark(
               index, new Watermark(skip.offset(), skip.logAppendTime(), Watermark.NO_PROOF));
       archiver.compactThrough(mark);
-      staging.clear();
-      restartFromSnapshot();
+      getStaging().clear();
+      restartFrom(mark);
     }
   }
 
-  private void trackSplitPoint(SplitPoint point) {
-    if (point.offset() > lastOffset) {
-      lastOffset = point.offset();
-      lastLogAppendTime = Math.max(lastLogAppendTime, point.logAppendTime());
-      lastBatchIndex = 0;
-    }
-  }
-
-  private void restartFromSnapshot() {
-    archiver.restartFrom(mark);
-    gate.dropPendingCommit();
-    offeredSnapshot = null;
+  private void restartFrom(IndexedWatermark snapshotMark) {
+    publisher.restartFrom(snapshotMark);
+    archiver.restartFrom(snapshotMark);
+    historyUpdater.dropOfferedSnapshot();
     recentIds.dropTable();
     updateHistoryContext();
     downstream.onLogAdvanced();
@@ -596,7 +455,7 @@ public final class PartitionLog implements RaftListener {
 
   @Override
   public boolean hasMemoryForEntries() {
-    return getTailBytes() <= getTailLimitBytes() && !host.getLimits().isExhausted();
+    return memory.hasRoomForEntries();
   }
 
   @Override
@@ -611,14 +470,14 @@ public final class PartitionLog implements RaftListener {
 
   @Override
   public boolean acceptsBackfill() {
-    return host.getLimits().findExceededBackfillLimit() == null
-        && getTailBytes() < getTailLimitBytes() / 2
+    return memory.hasRoomForBackfill()
         && (isBacklogSmall(sampledProcessedIndex)
             || isBacklogSmall(downstream.getProcessedIndex()));
   }
 
   private boolean isBacklogSmall(long processedIndex) {
-    return group.getBytesBetween(processedIndex, mark.index()) < MAX_BACKFILL_UNPROCESSED_BYTES;
+    return group.getBytesBetween(processedIndex, getMark().index())
+        < MAX_BACKFILL_UNPROCESSED_BYTES;
   }
 
   @Override
@@ -627,7 +486,7 @@ public final class PartitionLog implements RaftListener {
     if (nodeImpairment != null) {
       return nodeImpairment;
     }
-    if (publicationLagNanos > STALL_NANOS) {
+    if (publisher.isStalled()) {
       return TransferReason.SLOW_LOG_STAGE;
     }
     if (findExceededLimit() != null) {
@@ -636,7 +495,7 @@ public final class PartitionLog implements RaftListener {
     if (writes.getLookups().hasRecentSlowLookup()) {
       return TransferReason.SLOW_LOOKUP;
     }
-    if (!recentIds.isLoaded() || !isHistoryComplete) {
+    if (!recentIds.isLoaded() || !historyUpdater.isComplete()) {
       return TransferReason.INCOMPLETE_HISTORY;
     }
     return isServing && !hasColdRows ? null : TransferReason.VIEWS_NOT_SERVED;
@@ -646,7 +505,7 @@ public final class PartitionLog implements RaftListener {
   public long getArchivedOffset() {
     // A restart discards the segments beyond the durable commit index, so no peer may count on
     // them.
-    return isHistoryComplete && getSealedMark().index() <= group.getDurableCommitIndex()
+    return historyUpdater.isComplete() && getSealedMark().index() <= group.getDurableCommitIndex()
         ? getSealedMark().getOffset()
         : 0;
   }
@@ -690,30 +549,18 @@ public final class PartitionLog implements RaftListener {
 
   /** Returns whether a key whose rekey awaits the confirmation has staged records here. */
   public boolean delaysRekeyEnd() {
-    return staging.findFirstPendingOffset(mark.getOffset()) < Long.MAX_VALUE
+    return getStaging().findFirstPendingOffset(getMark().getOffset()) < Long.MAX_VALUE
         && host.getCatalog().streams().stream()
             .flatMap(stream -> stream.keys().stream())
             .anyMatch(key -> key.progress() != null && key.progress().releasesRecords());
   }
 
-  /** Returns the log's mark, or an earlier one that precedes the first pending staged record. */
-  private IndexedWatermark findSealableMark() {
-    long pendingOffset = staging.findFirstPendingOffset(mark.getOffset());
-    if (pendingOffset > mark.getOffset()) {
-      sealableMark = mark;
-      return mark;
-    }
-    if (sealableMark.index() < getSealedMark().index()) {
-      sealableMark = getSealedMark();
-    }
-    while (sealableMark.getOffset() < pendingOffset - 1) {
-      sealableMark = sealableMark.advance(getBatch(sealableMark.index() + 1));
-    }
-    return sealableMark;
+  LogEnd getEnd() {
+    return end;
   }
 
   StagingTracker getStaging() {
-    return staging;
+    return end.getStaging();
   }
 
   WalPurger getWalPurger() {
@@ -732,8 +579,9 @@ public final class PartitionLog implements RaftListener {
   RecentIds.EvictionLimit getEvictionLimit() {
     // The table rounds log append times up, so an idle log needs a limit beyond the last one.
     long sealedTime = getSealedMark().getLogAppendTime();
-    boolean isIdle = lastOffset == getSealedMark().getOffset();
-    return new RecentIds.EvictionLimit(isIdle ? sealedTime + 1000 : sealedTime, logTime);
+    boolean isIdle = end.getOffset() == getSealedMark().getOffset();
+    return new RecentIds.EvictionLimit(
+        isIdle ? sealedTime + 1000 : sealedTime, historyUpdater.getLogTime());
   }
 
   @Nullable List<ViewProgram> findActivePrograms() {
@@ -745,59 +593,20 @@ public final class PartitionLog implements RaftListener {
   }
 
   long getLastOffset() {
-    return lastOffset;
+    return end.getOffset();
   }
 
   long getLastLogAppendTime() {
-    return lastLogAppendTime;
+    return end.getLogAppendTime();
   }
 
   /** Returns why the replica admits no more writes, or null. */
   public @Nullable String findExceededLimit() {
-    if (host.getReplication().getWal().isLowOnSpace()) {
-      return "the write-ahead log cannot allocate a file; the disk is slow or full";
-    }
-    return getTailBytes() > getTailLimitBytes() * ResourceLimits.LIVE_STOP_FRACTION
-        ? "the partition's unsealed entries have reached their memory limit; the disk is slow or full"
-        : host.getLimits().findExceededLiveLimit();
+    return memory.findExceededLimit();
   }
 
-  /** Tells history what it must hold, and what it may drop. */
   void updateHistoryContext() {
-    long sealedOffset = getSealedMark().getOffset();
-    if (offeredSnapshot != null && (offeredSnapshot.index() <= mark.index() || group.isLeader())) {
-      offeredSnapshot = null;
-    }
-    List<Integer> peerIds = group.getHostPeerIds();
-    long urgentAfterOffset = Math.min(sealedOffset, downstream.getUrgentAfterOffset());
-    if (!recentIds.isLoaded() && history.isLoaded()) {
-      urgentAfterOffset = Math.min(urgentAfterOffset, recentIds.findLoadAfterOffset());
-    }
-    // The expiry of recent ids follows the log's time. Cluster time advances it while
-    // the partition is idle or refuses writes, or a full id table would refuse them forever.
-    logTime = Math.max(mark.getLogAppendTime(), host.getTrustedTimeMillis());
-    // A peer whose records this replica has received names its metadata version in each frame.
-    boolean isCatalogCurrent =
-        mark.watermark().hasProof() && !host.hasNewerMetadataSince(mark.watermark().proofNanos());
-    history.onTick(
-        offeredSnapshot == null
-            ? new HistoryContext(
-                sealedOffset,
-                urgentAfterOffset,
-                peerIds,
-                host.getCatalog(),
-                logTime,
-                splitChild.findInheritance(),
-                isCatalogCurrent)
-            : new HistoryContext(
-                offeredSnapshot.offset(),
-                offeredSnapshot.replicatedOffset(),
-                peerIds,
-                host.getCatalog(),
-                logTime,
-                null,
-                isCatalogCurrent));
-    isHistoryComplete = history.isLoaded() && history.covers(0, sealedOffset);
+    historyUpdater.updateContext();
   }
 
   /**
@@ -805,36 +614,7 @@ public final class PartitionLog implements RaftListener {
    * all that it would load, and lets its node recover the rows that reads wait for.
    */
   private boolean isIdLoadDue() {
-    return group.isLeader() || (mark.watermark().hasProof() && !downstream.isRecoveryRunning());
-  }
-
-  private void trackLastBatch(RecordBatch batch) {
-    RecordCursor record = new RecordCursor();
-    batch.resetCursor(record);
-    while (record.next()) {
-      oldestEventTimes.addTime(record.getStreamId(), record.getTimeMillis());
-      if (record.getEntityId() == RejectedFormat.ENTITY_ID) {
-        lastRejectedOffsets.put(record.getStreamId(), batch.getLastOffset());
-      } else if (record.getStreamId() == StagedRecord.STREAM_ID) {
-        staging.addRecord(record, batch.firstOffset());
-      }
-    }
-    lastOffset = batch.getLastOffset();
-    lastLogAppendTime = Math.max(lastLogAppendTime, batch.logAppendTime());
-  }
-
-  private long getTailBytes() {
-    return group.getBytesBetween(0, group.getLastIndex());
-  }
-
-  private long getTailLimitBytes() {
-    return Math.max(
-        MIN_TAIL_LIMIT_BYTES, host.getLimits().getTuning().sealBytes() * MAX_TAIL_SEALS);
-  }
-
-  private void accountMemory(long tailBytes, long idBytes) {
-    host.getLimits().addUsage(tailBytes - accountedTailBytes, idBytes - accountedIdBytes);
-    accountedTailBytes = tailBytes;
-    accountedIdBytes = idBytes;
+    return group.isLeader()
+        || (getMark().watermark().hasProof() && !downstream.isRecoveryRunning());
   }
 }
