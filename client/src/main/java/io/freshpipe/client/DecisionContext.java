@@ -10,9 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param waitedMillis a lower bound on the time from the call to the instant at which the bounds
  *     hold
  * @param write the result of the decision's event, or null if it has none
+ * @param trace where the decision spent its time
  */
 public record DecisionContext(
-    List<ReadResult> results, long waitedMillis, @Nullable WriteResult write) {
+    List<ReadResult> results, long waitedMillis, @Nullable WriteResult write, DecisionTrace trace) {
+  public DecisionContext(List<ReadResult> results, long waitedMillis, @Nullable WriteResult write) {
+    this(results, waitedMillis, write, DecisionTrace.EMPTY);
+  }
+
   public DecisionContext(List<ReadResult> results, long waitedMillis) {
     this(results, waitedMillis, null);
   }

@@ -60,6 +60,7 @@ public final class Measurements {
 
   private final Schedule schedule;
   private final Timeline timeline;
+  private final DecisionCauses causes;
   private final Histogram contextAges = createHistogram();
   private final Histogram readLatencies = createHistogram();
   private final Histogram ackLatencies = createHistogram();
@@ -84,10 +85,11 @@ public final class Measurements {
     this.deadlineNanos = deadlineNanos;
     this.schedule = schedule;
     timeline = new Timeline(schedule);
+    causes = new DecisionCauses(schedule, deadlineNanos);
     lastAckNanosByPartition = new long[partitionCount];
   }
 
-  private static Histogram createHistogram() {
+  static Histogram createHistogram() {
     return new Histogram(INFINITE, SIGNIFICANT_DIGITS);
   }
 
@@ -97,6 +99,10 @@ public final class Measurements {
 
   public Timeline getTimeline() {
     return timeline;
+  }
+
+  public DecisionCauses getCauses() {
+    return causes;
   }
 
   /** Records how long after it was due a request was handed to the client. */
@@ -226,6 +232,7 @@ public final class Measurements {
     counts.put("decision_count", contextAges.getTotalCount());
     counts.put("not_fresh_count", notFreshCount);
     counts.putAll(notFreshCounts);
+    causes.exportTo(result);
     counts.put(Validity.DUE_COUNT, ackLatencies.getTotalCount());
     counts.put("acknowledged_event_count", acknowledgedCount);
     counts.put(Validity.ARRIVED_COUNT, arrivedAcknowledgmentCount);

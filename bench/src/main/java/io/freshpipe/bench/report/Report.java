@@ -40,6 +40,11 @@ public final class Report {
     addPercentiles(Measurements.READ, MICROS_PER_MILLI);
     addPercentiles(Measurements.ACK, MICROS_PER_MILLI);
     addPercentiles(Measurements.GENERATOR_LATENESS, MICROS_PER_MILLI);
+    for (String step : DecisionCauses.STEPS) {
+      if (result.histograms().containsKey(DecisionCauses.STEP_PREFIX + step)) {
+        addPercentiles(DecisionCauses.STEP_PREFIX + step, MICROS_PER_MILLI);
+      }
+    }
     figures.putAll(result.maxima());
     figures.putAll(result.facts());
     figures.putAll(result.counts());

@@ -3,10 +3,12 @@ package io.freshpipe.bench.run;
 import io.freshpipe.bench.check.Answer;
 import io.freshpipe.bench.check.HistoryChecker;
 import io.freshpipe.bench.check.TrackedWrite;
+import io.freshpipe.bench.report.DecisionCauses;
 import io.freshpipe.bench.report.Measurements;
 import io.freshpipe.bench.report.Schedule;
 import io.freshpipe.bench.workload.EventGenerator;
 import io.freshpipe.bench.workload.ViewModel;
+import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.OnStale;
 import io.freshpipe.client.ReadOptions;
@@ -81,6 +83,11 @@ final class DecisionDriver {
       long dueNanos = pacer.takeDueNanos();
       context.clock().sleepUntil(Math.ceilDiv(dueNanos, tickNanos) * tickNanos);
       long sentNanos = context.clock().getNanos();
+      if (sentNanos - dueNanos > DecisionCauses.MIN_STALL_NANOS) {
+        context
+            .recorder()
+            .submitTask(() -> measurements.getCauses().recordStall(dueNanos, sentNanos));
+      }
       if (sentNanos - dueNanos > Pacer.MAX_LATENESS_NANOS
           || pending.getCount() >= MAX_PENDING_COUNT) {
         context
@@ -149,15 +156,15 @@ final class DecisionDriver {
               }
               context
                   .recorder()
-                  .submitTask(
-                      () -> recordDecision(requests, decision.results(), dueNanos, receivedNanos));
+                  .submitTask(() -> recordDecision(requests, decision, dueNanos, receivedNanos));
               pending.removeRequest();
             });
   }
 
   /** Runs on the thread of the measurements. */
   private void recordDecision(
-      List<ReadRequest> requests, List<ReadResult> results, long dueNanos, long receivedNanos) {
+      List<ReadRequest> requests, DecisionContext decision, long dueNanos, long receivedNanos) {
+    List<ReadResult> results = decision.results();
     List<Measurements.KeyResult> keyResults = new ArrayList<>(results.size());
     for (int position = 0; position < results.size(); position++) {
       ReadResult result = results.get(position);
@@ -181,5 +188,6 @@ final class DecisionDriver {
     }
     measurements.recordLateness(dueNanos, requests.getFirst().sentNanos());
     measurements.recordDecision(name, dueNanos, receivedNanos, keyResults);
+    measurements.getCauses().recordDecision(dueNanos, receivedNanos, decision);
   }
 }

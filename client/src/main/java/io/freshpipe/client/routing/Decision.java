@@ -1,6 +1,7 @@
 package io.freshpipe.client.routing;
 
 import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.DecisionTrace.Shedding;
 import io.freshpipe.client.Features;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadArgumentEncoder;
@@ -47,6 +48,7 @@ final class Decision {
   // Whether the call has spent half of its timeout in the client's queue.
   private final boolean isCallLate;
   private final int rank;
+  private final DecisionTimes times;
   private long deadline;
   private final Scheduler.Timer advanceTimer;
   private final Runnable refreshWaiter = this::resumeAfterRefresh;
@@ -88,6 +90,7 @@ final class Decision {
     this.callback = callback;
     rank = selector.drawDecisionRank();
     startedAt = context.scheduler().getNow() - elapsedNanos;
+    times = new DecisionTimes(startedAt, startedAt + elapsedNanos);
     isCallLate = elapsedNanos > options.timeout().toNanos() / 2;
     deadline = startedAt + options.timeout().toNanos();
     advanceTimer = context.scheduler().createTimeout(this::deliverOrSendReads);
@@ -202,6 +205,8 @@ final class Decision {
       return;
     }
     isStarted = true;
+    long now = context.scheduler().getNow();
+    times.recordPreparation(now);
     RoutingTable table = context.routing().findTable();
     if (write != null) {
       write.encodeEvent();
@@ -231,6 +236,9 @@ final class Decision {
     if (write != null && !write.isStarted()) {
       startWrite(write);
     }
+    if (write == null || write.hasResult()) {
+      times.recordWriteEnd(now);
+    }
     requestAdvance();
   }
 
@@ -245,6 +253,13 @@ final class Decision {
             ? NodeAddress.NO_NODE
             : write.findOverloadedLeader(rank, context.scheduler().getNow());
     return nodeId == NodeAddress.NO_NODE ? null : "decisions exceed the capacity of node " + nodeId;
+  }
+
+  private @Nullable Shedding findShedding() {
+    if (shedReason != null) {
+      return isCallLate ? Shedding.CLIENT_QUEUE : Shedding.CLIENT_LIMIT;
+    }
+    return write != null && write.hasShedPosition() ? Shedding.NODE : null;
   }
 
   private boolean isShed(KeyRead read) {
@@ -271,7 +286,12 @@ final class Decision {
       event.shedEvent(shedReason, startedAt, this::findRemovedName);
     } else {
       event.sendEvent(
-          session, options.timeout(), startedAt, this::findRemovedName, this::requestAdvance);
+          session,
+          options.timeout(),
+          startedAt,
+          times,
+          this::findRemovedName,
+          this::requestAdvance);
     }
   }
 
@@ -399,7 +419,8 @@ final class Decision {
           new DecisionContext(
               Collections.unmodifiableList(results),
               (waitedNanos - waitedNanos / Answer.DRIFT_DIVISOR) / Scheduler.MILLISECOND,
-              write == null ? null : write.finishWrite(Duration.ofNanos(deadline - startedAt))));
+              write == null ? null : write.finishWrite(Duration.ofNanos(deadline - startedAt)),
+              times.createTrace(findShedding(), now)));
       // An unanswered attempt refers to this decision, and the callback to the results.
       callback = decision -> {};
       return;
@@ -428,6 +449,7 @@ final class Decision {
       orderedCall.setResults(results, /* newIsSettled= */ false);
       return deadline;
     }
+    times.recordSettlement(now);
     if (orderDeadline == Long.MAX_VALUE && !results.isEmpty()) {
       long remainingNanos = deadline - now;
       for (PendingRead read : pendingReads.values()) {

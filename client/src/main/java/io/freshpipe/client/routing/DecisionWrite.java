@@ -54,6 +54,7 @@ final class DecisionWrite implements RecordListener, KeyListener {
   private List<KeyRecord> records = List.of();
   private Runnable changeListener = () -> {};
   private Supplier<@Nullable String> readValidator = () -> null;
+  private @Nullable DecisionTimes times;
   private @Nullable LookupTask lookupTask;
   private @Nullable WriteOperation operation;
   private @Nullable WriteResult result;
@@ -319,8 +320,10 @@ final class DecisionWrite implements RecordListener, KeyListener {
       Session session,
       Duration timeout,
       long calledAt,
+      DecisionTimes newTimes,
       Supplier<@Nullable String> newReadValidator,
       Runnable newChangeListener) {
+    times = newTimes;
     readValidator = newReadValidator;
     changeListener = newChangeListener;
     String error = event.getError();
@@ -339,6 +342,9 @@ final class DecisionWrite implements RecordListener, KeyListener {
             this,
             results -> {
               result = results.get(0);
+              if (result.status() != WriteStatus.UNKNOWN) {
+                newTimes.recordWriteEnd(context.scheduler().getNow());
+              }
               context.admission().addPendingRecords(leaderIds, -1);
               if (result.status() == WriteStatus.UNKNOWN) {
                 context.admission().recordTimeout(leaderIds, sentAt, context.scheduler().getNow());
@@ -370,6 +376,19 @@ final class DecisionWrite implements RecordListener, KeyListener {
   /** See {@link WriteRouter#findStallStart}. */
   long findStallStart() {
     return operation == null ? Long.MAX_VALUE : router.findStallStart(operation);
+  }
+
+  boolean hasResult() {
+    return result != null;
+  }
+
+  boolean hasShedPosition() {
+    for (EntityRead each : positionReads) {
+      if (each.read().findShedError() != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean isSettled() {
@@ -418,6 +437,7 @@ final class DecisionWrite implements RecordListener, KeyListener {
 
   @Override
   public void onAcknowledged(String entity, long offset, boolean isOwnCopy) {
+    Objects.requireNonNull(times).recordAcknowledgment(context.scheduler().getNow());
     for (EventRecord record : readRecords) {
       if (record.initialRecord.entity().equals(entity)) {
         record.acknowledgedOffset = offset;

@@ -2,6 +2,7 @@ package io.freshpipe.client.routing;
 
 import io.freshpipe.client.ClientMetrics;
 import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.DecisionTrace;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.EventEncoder;
 import io.freshpipe.client.FreshpipeException;
@@ -319,7 +320,8 @@ public final class RoutingCore {
         0,
         hasEvent
             ? WriteResult.createFailure(WriteStatus.UNKNOWN, "the event was not sent: " + error)
-            : null);
+            : null,
+        new DecisionTrace(0, 0, 0, 0, 0, 0, DecisionTrace.Shedding.CLIENT_QUEUE));
   }
 
   /**
