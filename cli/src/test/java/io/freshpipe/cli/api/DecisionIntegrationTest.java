@@ -66,6 +66,12 @@ final class DecisionIntegrationTest extends SharedClusterTest {
     assertThat(duplicate.at("/results/0/features/count_1d").asInt()).isOne();
     assertThat(fixture.getText(3, "/metrics"))
         .containsPattern("freshpipe_http_decision_reads_total\\{before_write=\"false\"} [1-9]");
+    assertThat(
+            fixture.getText(1, "/metrics")
+                + fixture.getText(2, "/metrics")
+                + fixture.getText(3, "/metrics"))
+        .containsPattern("freshpipe_decision_wait_seconds_count\\{step=\"total\"} [1-9]")
+        .containsPattern("freshpipe_refused_positions_total\\{.*position_unavailable\"} [1-9]");
   }
 
   @Test

@@ -26,6 +26,12 @@ final class QueuedRead {
   /** Where the read is answered, or null for the index's watermark. */
   final @Nullable Watermark position;
 
+  /** When a position was found, or later, when the index reached it. */
+  long waitStartNanos;
+
+  /** Whether the index has reached the position. */
+  boolean isReached;
+
   /** Whether an evaluation has exceeded the size of a small answer. */
   boolean isLarge;
 

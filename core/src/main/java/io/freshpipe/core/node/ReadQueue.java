@@ -3,11 +3,13 @@ package io.freshpipe.core.node;
 import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.rowstore.RowStore;
+import io.freshpipe.core.runtime.DecisionMetrics.Wait;
 import io.freshpipe.core.serving.ErasedRowSource;
 import io.freshpipe.core.serving.ReadHandler;
 import io.freshpipe.core.serving.ReadPlan;
 import io.freshpipe.core.serving.ReadSource;
 import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.ReadEvent;
 import io.freshpipe.protocol.message.Request.Read;
 import io.freshpipe.protocol.message.Response;
 import java.nio.ByteBuffer;
@@ -104,6 +106,7 @@ final class ReadQueue implements ReadHandler {
             computeDeadline(request, context.getNowNanos()),
             new ClockCheck(context, request, arrivalNanos),
             position);
+    read.waitStartNanos = context.getNowNanos();
     if (positionReads.size() >= MAX_WAITING_READS) {
       fail(read, ErrorCode.OVERLOADED, MAX_WAITING_READS + " reads already wait for their rows");
       return;
@@ -212,6 +215,11 @@ final class ReadQueue implements ReadHandler {
     }
     ReadOutcome outcome = checker.checkRead(read, nowNanos);
     if (outcome instanceof ReadOutcome.Rows rows) {
+      if (read.position != null && !read.isReached) {
+        read.isReached = true;
+        recordWait(read, Wait.READABLE, read.waitStartNanos, nowNanos);
+        read.waitStartNanos = nowNanos;
+      }
       Runnable onLoaded = read.position == null ? new RowListener(this, read) : positionListener;
       outcome =
           nowNanos < read.expiryNanos
@@ -220,11 +228,22 @@ final class ReadQueue implements ReadHandler {
     }
     if (outcome instanceof ReadOutcome.Answer(Response.Context answer)) {
       context.getReadAdmission().getCounter().addReads(1, 0, null, nowNanos);
+      if (read.position != null) {
+        recordWait(read, Wait.ROWS, read.waitStartNanos, nowNanos);
+        recordWait(read, Wait.TOTAL, read.clockCheck.arrivalNanos(), nowNanos);
+      }
       read.reply.accept(answer);
     } else if (outcome instanceof ReadOutcome.Refusal(ErrorCode code, String message)) {
       fail(read, code, message);
     }
     return !(outcome instanceof ReadOutcome.Wait);
+  }
+
+  private void recordWait(QueuedRead read, Wait wait, long startNanos, long nowNanos) {
+    ReadEvent event = read.request.event();
+    if (event != null && event.position() == ReadEvent.Position.BEFORE_NEXT_WRITE) {
+      context.getDecisionMetrics().recordWait(wait, nowNanos - startNanos);
+    }
   }
 
   private void fail(QueuedRead read, ErrorCode code, String message) {

@@ -20,6 +20,7 @@ import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.raft.RaftMessage;
 import io.freshpipe.core.raft.RaftMessageCodec;
 import io.freshpipe.core.rowstore.BaseDirectory;
+import io.freshpipe.core.runtime.DecisionMetrics;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.ShardId;
 import io.freshpipe.core.scan.ScanService;
@@ -194,10 +195,18 @@ public final class Shard {
     return context.getReadAdmission().getThrottledCount().get();
   }
 
+  /** Any thread may call this. */
+  public DecisionMetrics getDecisionMetrics() {
+    return context.getDecisionMetrics();
+  }
+
   /** Like {@link #onClientRequest}, after {@code queuedNanos} in the event loop's queue. */
   public void onQueuedRequest(Request request, Consumer<Response> reply, long queuedNanos) {
-    if (request instanceof Request.Write) {
+    if (request instanceof Request.Write write) {
       context.getReadAdmission().recordQueueDelay(queuedNanos, context.getNowNanos());
+      if (write.isDecision()) {
+        getDecisionMetrics().recordWait(DecisionMetrics.Wait.QUEUE, queuedNanos);
+      }
     }
     long queuedMillis = TimeUnit.NANOSECONDS.toMillis(queuedNanos);
     if (!(request instanceof Request.Read read)
@@ -597,7 +606,7 @@ public final class Shard {
                   stamp -> feeds.onMessage(message, stamp, admission.getThrottleReason());
               case FeedMessage.Downstream message -> stamp -> indexes.onMessage(message, stamp);
             };
-        case URGENT_FLUSH -> _ -> context.getReplication().getPacer().requestUrgentFlush();
+        case URGENT_FLUSH -> context.getReplication()::onUrgentFrame;
         case HEARTBEAT -> {
           Heartbeat heartbeat = Heartbeat.readFrom(reader);
           yield stamp -> onHeartbeat(heartbeat, stamp);

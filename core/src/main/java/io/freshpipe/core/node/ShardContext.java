@@ -23,6 +23,7 @@ import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.rowstore.RowStore;
 import io.freshpipe.core.rowstore.RowStoreManager;
+import io.freshpipe.core.runtime.DecisionMetrics;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.core.runtime.NodeRuntime;
@@ -44,6 +45,7 @@ import io.freshpipe.protocol.message.AppendRound;
 import io.freshpipe.protocol.message.ColdRanks;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.message.ReadEvent;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.util.HashMap;
@@ -391,6 +393,11 @@ final class ShardContext implements PartitionHost, ServingHost {
     return projectionWorkers;
   }
 
+  @Override
+  public DecisionMetrics getDecisionMetrics() {
+    return replication.getDecisionMetrics();
+  }
+
   ReadAdmission getReadAdmission() {
     return readAdmission;
   }
@@ -398,6 +405,11 @@ final class ShardContext implements PartitionHost, ServingHost {
   /** Returns the failure of a read, which has the loop's load. */
   Response createReadFailure(Request.Read read, ErrorCode code, int leaderId, String message) {
     readAdmission.recordRefusal(code, message, getNowNanos());
+    ReadEvent event = read.event();
+    if (event != null && read.isBeforeEvent()) {
+      getDecisionMetrics()
+          .countRefusal(code, event.position() == ReadEvent.Position.BEFORE_NEXT_WRITE);
+    }
     return new Response.Failure(
         read.requestId(), code, leaderId, getMetadataVersion(), message, getLoadPercent());
   }
@@ -440,11 +452,6 @@ final class ShardContext implements PartitionHost, ServingHost {
 
   /** Starts a flush if one is due, and sends its frames once those are. */
   void runFlush(long nowNanos) {
-    replication.startDueFlush(nowNanos);
-    FlushPacer pacer = replication.getPacer();
-    if (pacer.isSendDue(replication.getWal().getLatency().getPendingBatchCount(), nowNanos)) {
-      replication.writeMessages();
-      pacer.finishFlush(network.sendFrames(createStamp()));
-    }
+    replication.runFlush(this::createStamp, nowNanos);
   }
 }

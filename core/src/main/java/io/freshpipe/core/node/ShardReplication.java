@@ -1,6 +1,7 @@
 package io.freshpipe.core.node;
 
 import io.freshpipe.core.raft.CatchUpBudget;
+import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.raft.Heartbeats;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.raft.RaftHost;
@@ -8,9 +9,12 @@ import io.freshpipe.core.raft.RaftMessage;
 import io.freshpipe.core.raft.RaftMessageCodec;
 import io.freshpipe.core.raft.SharedWal;
 import io.freshpipe.core.raft.TransferReason;
+import io.freshpipe.core.runtime.DecisionMetrics;
+import io.freshpipe.core.runtime.DecisionMetrics.Wait;
 import io.freshpipe.core.runtime.LoopLoad;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.transport.MetadataStamp;
 import io.freshpipe.core.transport.PeerChannel;
 import io.freshpipe.core.transport.PeerNetwork;
 import io.freshpipe.protocol.ByteWriter;
@@ -22,12 +26,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** The WAL batches and peer frames of one shard's Raft groups. See {@link FlushPacer}. */
 final class ShardReplication implements RaftHost {
   /** A flush is cheap beside this much data, and a backfill's rate depends on its round trip. */
   private static final int UNPACED_BATCH_BYTES = 128 << 10;
+
+  private static final long NO_FLUSH = Long.MIN_VALUE;
 
   private final NodeServices services;
   private final NodeRuntime runtime;
@@ -44,6 +51,11 @@ final class ShardReplication implements RaftHost {
   private final FlushPacer pacer;
   private final PacingInterval pacingInterval = new PacingInterval();
   private final LoopLoad loopLoad;
+  private final DecisionMetrics metrics = new DecisionMetrics();
+  // When each urgent frame arrived that the next flush answers, and that the running one does.
+  private final List<Long> waitingFrameNanos = new ArrayList<>();
+  private final List<Long> flushedFrameNanos = new ArrayList<>();
+  private long urgentFlushNanos = NO_FLUSH;
 
   ShardReplication(NodeServices services, NodeRuntime runtime, PeerNetwork network) {
     this.services = services;
@@ -158,6 +170,16 @@ final class ShardReplication implements RaftHost {
     pacer.requestUrgentFlush();
   }
 
+  /** Called for a frame with an entry for whose commit a decision waits. */
+  void onUrgentFrame(FrameStamp stamp) {
+    waitingFrameNanos.add(stamp.receivedNanos());
+    pacer.requestUrgentFlush();
+  }
+
+  DecisionMetrics getDecisionMetrics() {
+    return metrics;
+  }
+
   LoopLoad getLoopLoad() {
     return loopLoad;
   }
@@ -201,8 +223,23 @@ final class ShardReplication implements RaftHost {
         || network.hasScheduledFrames();
   }
 
+  /** Starts a flush if one is due, and sends its frames once those are. */
+  void runFlush(Supplier<MetadataStamp> stamp, long nowNanos) {
+    startDueFlush(nowNanos);
+    if (pacer.isSendDue(wal.getLatency().getPendingBatchCount(), nowNanos)) {
+      writeMessages();
+      pacer.finishFlush(network.sendFrames(stamp.get()));
+      long sentNanos = getNowNanos();
+      if (urgentFlushNanos != NO_FLUSH) {
+        metrics.recordWait(Wait.SEND, sentNanos - urgentFlushNanos);
+      }
+      flushedFrameNanos.forEach(nanos -> metrics.recordWait(Wait.FOLLOWER, sentNanos - nanos));
+      flushedFrameNanos.clear();
+    }
+  }
+
   /** Appends the staged writes, and hands all new entries to the WAL as one batch. */
-  void startDueFlush(long nowNanos) {
+  private void startDueFlush(long nowNanos) {
     if (pacer.isFlushing() || nowNanos < updateFlushDeadline(nowNanos)) {
       return;
     }
@@ -210,12 +247,19 @@ final class ShardReplication implements RaftHost {
       return;
     }
     boolean appendsAllWrites = pacer.startFlush(nowNanos);
+    urgentFlushNanos = urgentAppends.isEmpty() ? NO_FLUSH : nowNanos;
+    flushedFrameNanos.addAll(waitingFrameNanos);
+    waitingFrameNanos.clear();
     for (Runnable append = urgentAppends.poll(); append != null; append = urgentAppends.poll()) {
       append.run();
     }
     urgentPeerIds.forEach(peerId -> network.beginMessage(peerId, PeerChannel.URGENT_FLUSH));
     urgentPeerIds.clear();
     unflushedGroups.forEach(RaftGroup::requestSync);
+    if (urgentFlushNanos != NO_FLUSH && wal.hasUnflushedWork()) {
+      long submittedNanos = getNowNanos();
+      wal.runWhenDurable(() -> metrics.recordWait(Wait.SYNC, getNowNanos() - submittedNanos));
+    }
     if (appendsAllWrites || !wal.hasOnlyCommits()) {
       wal.flush();
     }
@@ -234,7 +278,7 @@ final class ShardReplication implements RaftHost {
   }
 
   /** Adds the groups' appends and replies, and then the heartbeats, to the next frames. */
-  void writeMessages() {
+  private void writeMessages() {
     unflushedGroups.forEach(RaftGroup::flush);
     unflushedGroups.clear();
     long nowNanos = getNowNanos();

@@ -4,6 +4,7 @@ import io.freshpipe.core.history.HistoryResources;
 import io.freshpipe.core.raft.RaftHost;
 import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.restore.LocalHistory;
+import io.freshpipe.core.runtime.DecisionMetrics;
 import io.freshpipe.core.split.SplitLinks;
 import io.freshpipe.core.transport.ClusterClock;
 import io.freshpipe.protocol.message.AppendRound;
@@ -22,6 +23,8 @@ public interface PartitionHost extends StageHost {
 
   /** Runs {@code append} in an urgent flush, which asks {@code followerIds} for one too. */
   void scheduleUrgentAppend(Runnable append, List<Integer> followerIds);
+
+  DecisionMetrics getDecisionMetrics();
 
   BackfillScheduler getBackfillScheduler();
 

@@ -1,6 +1,7 @@
 package io.freshpipe.core.partition;
 
 import io.freshpipe.core.feature.RecordCostMeter;
+import io.freshpipe.core.runtime.DecisionMetrics.Wait;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.Request.Write;
@@ -25,6 +26,7 @@ final class PendingWrite {
   final DuplicateSet duplicates = new DuplicateSet();
   final BitSet deferred = new BitSet();
 
+  private long waitStartNanos;
   int recordCount;
   private @Nullable HashedIds ids;
   // The highest event time that is not future-dated, or 0 for a backfill.
@@ -49,6 +51,7 @@ final class PendingWrite {
     this.request = request;
     this.reply = reply;
     this.arrivalNanos = arrivalNanos;
+    waitStartNanos = arrivalNanos;
   }
 
   int getByteCount() {
@@ -92,7 +95,17 @@ final class PendingWrite {
     }
   }
 
+  /** Records the time since the arrival or the previous call, if a decision waits for the write. */
+  void recordWait(Wait wait, PartitionHost host) {
+    if (request.isDecision()) {
+      long nowNanos = host.getNowNanos();
+      host.getDecisionMetrics().recordWait(wait, nowNanos - waitStartNanos);
+      waitStartNanos = nowNanos;
+    }
+  }
+
   void sendAcknowledgment(PartitionHost host) {
+    recordWait(Wait.COMMIT, host);
     boolean awaitsRounds =
         !request.backfill() && !request.isDecision() && request.minBacklogCount() == 0;
     reply.accept(

@@ -1,5 +1,6 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.core.runtime.DecisionMetrics.Wait;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request.Write;
@@ -186,7 +187,11 @@ final class WriteQueue {
       log.requestTicks();
     } else if (!stagedWrites.isEmpty()) {
       appender.appendLiveWrites(
-          stagedWrites, write -> !lookups.tryStartLookup(write, this::appendLateWrite));
+          stagedWrites,
+          write -> {
+            write.recordWait(Wait.APPEND, host);
+            return !lookups.tryStartLookup(write, this::appendLateWrite);
+          });
     }
   }
 

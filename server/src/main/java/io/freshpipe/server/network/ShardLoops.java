@@ -81,6 +81,8 @@ public final class ShardLoops {
   }
 
   public void registerMetrics(PrometheusRegistry registry) {
+    registry.register(
+        new DecisionCollector(() -> shards.stream().map(Shard::getDecisionMetrics).toList()));
     CounterWithCallback.builder()
         .name("freshpipe_shed_reads_total")
         .help("Reads that waited over 30 ms for an event loop, and then got only its spare time.")
