@@ -8,14 +8,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The first frame in each direction of a client connection. Both start with an 8-byte magic number.
- * The client's continues with its lowest protocol version, an optional token, and its highest
- * version. The node's continues with the highest version that both support and an optional error,
- * after which the node closes the connection. An acceptance ends with the cluster id. Both sides
- * ignore any further bytes.
+ * The client's continues with its lowest protocol version, an optional token, its highest version
+ * and, from release 0.5.0 on, its feature level. The node's continues with the highest version that
+ * both support and an optional error, after which the node closes the connection. An acceptance
+ * ends with the cluster id. Both sides ignore any further bytes.
  */
 public final class Handshake {
   /** The version that this release's client uses. */
   public static final int PROTOCOL_VERSION = 3;
+
+  /** The highest feature level whose catalog this release's client handles in full. */
+  public static final int CLIENT_FEATURE_LEVEL = 5;
+
+  /** The level of a client that names none: that of release 0.4.0, or a lower one. */
+  public static final int UNSTATED_FEATURE_LEVEL = 4;
 
   /** The limit on a token's length, in characters. */
   public static final int MAX_TOKEN_LENGTH = 4096;
@@ -26,7 +32,7 @@ public final class Handshake {
   private static final long MAGIC = 0x5049504853455246L;
 
   /** A client's first frame, as a node reads it. */
-  public record Hello(VersionRange versions, @Nullable String authToken) {
+  public record Hello(VersionRange versions, @Nullable String authToken, int featureLevel) {
     /** Returns the version for the reply. An earlier client reads a refusal only in its own. */
     public int getReplyVersion() {
       return Math.min(versions.max(), NODE_VERSIONS.max());
@@ -51,6 +57,7 @@ public final class Handshake {
     writer.writeVarLong(PROTOCOL_VERSION);
     WireCodec.writeOptionalString(authToken, writer);
     writer.writeVarLong(PROTOCOL_VERSION);
+    writer.writeVarLong(CLIENT_FEATURE_LEVEL);
   }
 
   /**
@@ -64,7 +71,10 @@ public final class Handshake {
     String authToken = WireCodec.readOptionalString(reader);
     VersionRange clientVersions =
         new VersionRange(minVersion, reader.hasRemaining() ? reader.readVarInt() : minVersion);
-    return new Hello(clientVersions, authToken);
+    return new Hello(
+        clientVersions,
+        authToken,
+        reader.hasRemaining() ? reader.readVarInt() : UNSTATED_FEATURE_LEVEL);
   }
 
   /** Accepts the connection if {@code error} is null, and otherwise refuses it. */

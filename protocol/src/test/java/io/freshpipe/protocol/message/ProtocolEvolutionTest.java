@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +20,7 @@ class ProtocolEvolutionTest {
     Handshake.writeHello("token", writer);
     byte[] hello = writer.toByteArray();
     hello[Long.BYTES] = (byte) minVersion;
-    hello[hello.length - 1] = (byte) maxVersion;
+    hello[hello.length - 2] = (byte) maxVersion;
     return Handshake.readHello(new ByteReader(hello));
   }
 
@@ -43,6 +44,17 @@ class ProtocolEvolutionTest {
             "the client supports protocol version 8 to 9, and the node 3; upgrade the nodes first");
     assertThatThrownBy(() -> Handshake.readHello(new ByteReader(new byte[16])))
         .hasMessageContaining("does not speak");
+  }
+
+  @Test
+  void helloExtendsThatOfRelease040ByTheFeatureLevel() {
+    byte[] earlierHello = "FRESHPIP\3\0\3".getBytes(StandardCharsets.US_ASCII);
+    ByteWriter writer = new ByteWriter();
+    Handshake.writeHello(null, writer);
+
+    assertThat(writer.toByteArray()).startsWith(earlierHello);
+    assertThat(Handshake.readHello(createReader(writer)).featureLevel()).isEqualTo(5);
+    assertThat(Handshake.readHello(new ByteReader(earlierHello)).featureLevel()).isEqualTo(4);
   }
 
   @Test
