@@ -10,6 +10,7 @@
 
   <properties>
     <aws.version>2.59.7</aws.version>
+    <grpc.version>1.85.1</grpc.version>
   </properties>
 
   <dependencies>
@@ -44,6 +45,16 @@
       <artifactId>netty-tcnative-boringssl-static</artifactId>
       <classifier>linux-x86_64</classifier>
       <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.grpc</groupId>
+      <artifactId>grpc-netty</artifactId>
+      <version>${grpc.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.grpc</groupId>
+      <artifactId>grpc-stub</artifactId>
+      <version>${grpc.version}</version>
     </dependency>
     <dependency>
       <groupId>io.prometheus</groupId>

@@ -4,6 +4,7 @@ import io.freshpipe.cli.admin.CredentialOptions;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.server.http.Sidecar;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +20,11 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "sidecar",
     description =
-        "Serves reads and events over HTTP on loopback, through the Java client. SIGTERM stops it.",
+        "Serves reads and events over HTTP and gRPC on loopback, through the Java client. SIGTERM stops it.",
     footer = {
       "%nExample:",
       "  freshpipe sidecar --url https://pipe-1:7001 --ca-file ca.pem \\",
-      "    --token-file scorer.token --zone east-1"
+      "    --token-file scorer.token --zone east-1 --grpc-port 7101"
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class SidecarCommand implements Callable<Integer> {
@@ -48,6 +49,12 @@ public final class SidecarCommand implements Callable<Integer> {
   private int port;
 
   @Option(
+      names = "--grpc-port",
+      paramLabel = "PORT",
+      description = "The gRPC port, or 0 for a free one. Default: none.")
+  private @Nullable Integer grpcPort;
+
+  @Option(
       names = "--zone",
       paramLabel = "ZONE",
       description = "Where reads go while its replicas are healthy.")
@@ -57,16 +64,14 @@ public final class SidecarCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (port < 0 || port > MAX_PORT) {
-      throw new ParameterException(
-          command.commandLine(), "--port is " + port + "; expected 0 to " + MAX_PORT);
-    }
+    checkPort("--port", port);
+    checkPort("--grpc-port", grpcPort);
     FreshpipeClient.Builder builder =
         FreshpipeClient.builder()
             .bootstrap(urls)
             .credentials(credentialOptions.readCredentials())
             .zone(zone);
-    Sidecar sidecar = new Sidecar(builder, urls.getFirst(), port);
+    Sidecar sidecar = new Sidecar(builder, urls.getFirst(), port, grpcPort);
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(
@@ -76,8 +81,17 @@ public final class SidecarCommand implements Callable<Integer> {
                   Runtime.getRuntime().halt(ExitCode.OK);
                 },
                 "shutdown"));
-    command.commandLine().getOut().println("Listening on http://127.0.0.1:" + sidecar.getPort());
+    PrintWriter output = command.commandLine().getOut();
+    output.println("Listening on http://127.0.0.1:" + sidecar.getPort());
+    sidecar.findGrpcPort().ifPresent(bound -> output.println("gRPC on 127.0.0.1:" + bound));
     Thread.currentThread().join();
     return ExitCode.OK;
+  }
+
+  private void checkPort(String option, @Nullable Integer value) {
+    if (value != null && (value < 0 || value > MAX_PORT)) {
+      throw new ParameterException(
+          command.commandLine(), option + " is " + value + "; expected 0 to " + MAX_PORT);
+    }
   }
 }

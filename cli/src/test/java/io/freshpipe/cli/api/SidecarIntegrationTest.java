@@ -2,6 +2,7 @@ package io.freshpipe.cli.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.freshpipe.cli.Main;
 import io.freshpipe.cli.api.ClusterFixture.Answer;
@@ -22,6 +23,8 @@ import tools.jackson.databind.json.JsonMapper;
 @Timeout(180)
 class SidecarIntegrationTest {
   private static final String EVENTS_PATH = "/v1/streams/payments/events";
+  private static final String PYTHON = System.getenv().getOrDefault("PYTHON", "python3");
+  private static final String RESOURCE_DIRECTORY = "src/test/resources/sidecar/";
 
   @TempDir private Path directory;
   @AutoClose private final HttpClient http = HttpClient.newHttpClient();
@@ -76,6 +79,47 @@ class SidecarIntegrationTest {
     }
   }
 
+  @Test
+  void servesGeneratedPythonStubsAndThePythonClient() throws Exception {
+    assumeTrue(
+        new ProcessBuilder(PYTHON, "-c", "import grpc, google.protobuf").start().waitFor() == 0
+            && new ProcessBuilder("which", "grpc_python_plugin").start().waitFor() == 0,
+        "grpcio, protobuf or grpc_python_plugin is not installed");
+    runProgram(
+        "sh",
+        "-c",
+        "protoc --plugin=protoc-gen-grpc=\"$(which grpc_python_plugin)\" \"$@\"",
+        "sh",
+        "--proto_path=../server/src/main/resources/freshpipe/v1",
+        "--python_out=" + directory,
+        "--grpc_out=" + directory,
+        "context.proto");
+    try (ClusterFixture fixture = new ClusterFixture(directory)) {
+      fixture.startNodes();
+      fixture.runSuccessfully("apply", RESOURCE_DIRECTORY + "pipeline.yaml", "--wait");
+      String clusterUrl = fixture.getCluster().getNode(1).httpUrl();
+      Process sidecar = startSidecar(clusterUrl);
+      try {
+        runProgram(
+            PYTHON,
+            RESOURCE_DIRECTORY + "sidecar_checks.py",
+            clusterUrl,
+            sidecar.inputReader().readLine().replace("Listening on ", ""),
+            sidecar.inputReader().readLine().replace("gRPC on ", ""));
+      } finally {
+        sidecar.destroyForcibly();
+      }
+    }
+  }
+
+  private void runProgram(String... command) throws Exception {
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().put("PYTHONPATH", "../clients/python:" + directory);
+    Process process = builder.start();
+    String output = process.inputReader().readAllAsString();
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+
   private void assertOtherRequestsNameTheCluster(String clusterUrl) throws Exception {
     for (String path : new String[] {"/v1/pipeline", "/v1/tables/merchants/rows"}) {
       Answer answer = post(path, "");
@@ -99,6 +143,8 @@ class SidecarIntegrationTest {
             "--url",
             clusterUrl,
             "--port",
+            "0",
+            "--grpc-port",
             "0")
         .redirectError(ProcessBuilder.Redirect.INHERIT)
         .start();

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Builds descriptors from a registry's Protobuf schemas, which are text or a Base64 descriptor. */
-final class ProtobufSchemas {
+public final class ProtobufSchemas {
   static final String CONFLUENT_DECIMAL_FILE = "confluent/type/decimal.proto";
 
   private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/=]++");
@@ -63,6 +63,11 @@ final class ProtobufSchemas {
 
   static boolean isBuiltIn(FileDescriptor file) {
     return file.equals(BUILT_IN_FILES.get(file.getName()));
+  }
+
+  /** Builds a file that imports only built-in files. */
+  public static FileDescriptor buildFile(String name, String text) {
+    return linkFile(ProtobufText.parseFile(name, text), BUILT_IN_FILES);
   }
 
   /** Builds the last of {@code schemas}, each of which follows those that it imports. */

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * A routed HTTP request.
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param receivedNanos the {@link System#nanoTime} at which the node had read the request
  * @param caller checks the roles and names that the body or a part of the response requires
  * @param clientId the value of the header {@link #CLIENT_ID_HEADER}
+ * @param answerMapper the JSON dialect of the features in an answer
  */
 @SuppressWarnings("ArrayRecordComponent") // The body is handed over, not copied or compared.
 record ApiRequest(
@@ -24,11 +26,12 @@ record ApiRequest(
     Executor executor,
     long receivedNanos,
     Caller caller,
-    @Nullable String clientId) {
+    @Nullable String clientId,
+    JsonMapper answerMapper) {
   static final String CLIENT_ID_HEADER = "Freshpipe-Client-Id";
 
   ApiRequest(Map<String, String> parameters, byte[] body, Executor executor, long receivedNanos) {
-    this(parameters, body, executor, receivedNanos, Caller.LOCAL, null);
+    this(parameters, body, executor, receivedNanos, Caller.LOCAL, null, Json.MAPPER);
   }
 
   /**

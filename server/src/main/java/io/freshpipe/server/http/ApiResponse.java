@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * A complete HTTP response.
@@ -41,12 +42,13 @@ record ApiResponse(
   /** Returns a JSON object whose properties {@code writeProperties} writes. */
   static ApiResponse createJson(
       HttpResponseStatus status, Consumer<JsonGenerator> writeProperties) {
-    return createJson(status, _ -> {}, writeProperties);
+    return createJson(status, Json.MAPPER, _ -> {}, writeProperties);
   }
 
   /** {@code heapCounter} receives the heap that the body takes as it grows. */
   static ApiResponse createJson(
       HttpResponseStatus status,
+      JsonMapper mapper,
       LongConsumer heapCounter,
       Consumer<JsonGenerator> writeProperties) {
     ByteArrayOutputStream body =
@@ -58,7 +60,7 @@ record ApiResponse(
             super.write(bytes, start, length);
           }
         };
-    writeObject(body, writeProperties);
+    writeObject(mapper, body, writeProperties);
     return new ApiResponse(status, JSON_TYPE, body.toByteArray(), Map.of());
   }
 
@@ -73,15 +75,19 @@ record ApiResponse(
   static ApiResponse createPresizedJson(
       LongConsumer heapCounter, Consumer<JsonGenerator> writeProperties) {
     DataOutputStream counter = new DataOutputStream(OutputStream.nullOutputStream());
-    writeObject(counter, writeProperties);
+    writeObject(Json.MAPPER, counter, writeProperties);
     heapCounter.accept(counter.size());
     byte[] body = new byte[counter.size()];
-    writeObject(new ByteBufOutputStream(Unpooled.wrappedBuffer(body).clear()), writeProperties);
+    writeObject(
+        Json.MAPPER,
+        new ByteBufOutputStream(Unpooled.wrappedBuffer(body).clear()),
+        writeProperties);
     return new ApiResponse(HttpResponseStatus.OK, JSON_TYPE, body, Map.of());
   }
 
-  private static void writeObject(OutputStream output, Consumer<JsonGenerator> writeProperties) {
-    try (JsonGenerator json = Json.MAPPER.createGenerator(output)) {
+  private static void writeObject(
+      JsonMapper mapper, OutputStream output, Consumer<JsonGenerator> writeProperties) {
+    try (JsonGenerator json = mapper.createGenerator(output)) {
       json.writeStartObject();
       writeProperties.accept(json);
       json.writeEndObject();

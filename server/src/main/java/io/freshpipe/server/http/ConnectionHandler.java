@@ -233,7 +233,8 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
                 executor,
                 receivedNanos,
                 caller,
-                current.request().headers().get(ApiRequest.CLIENT_ID_HEADER));
+                current.request().headers().get(ApiRequest.CLIENT_ID_HEADER),
+                Json.MAPPER);
     CompletableFuture.completedFuture(current.match())
         .thenComposeAsync(
             match ->

@@ -40,6 +40,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The route that reads a decision's context.
@@ -77,6 +78,13 @@ final class ContextRoutes {
   private final HeapBudget.Account encodingBytes;
   private final Semaphore keyPermits = new Semaphore(HttpLimits.MAX_PENDING_READ_KEYS);
 
+  /**
+   * What an answer needs from its request.
+   *
+   * @param tables the names that were read as tables
+   */
+  record AnswerOptions(Session session, Set<String> tables, JsonMapper mapper) {}
+
   ContextRoutes(
       DataGateway node,
       GatewayClients clients,
@@ -106,7 +114,7 @@ final class ContextRoutes {
     }
   }
 
-  private CompletableFuture<ApiResponse> readContext(ApiRequest request) {
+  CompletableFuture<ApiResponse> readContext(ApiRequest request) {
     return bodies.parseBody(request, REQUEST_PROPERTIES, body -> readContext(request, body));
   }
 
@@ -133,14 +141,15 @@ final class ContextRoutes {
         body.countValues("request")
             + body.countValues("write")
             + reads.stream().mapToLong(read -> read.features().size()).sum();
+    AnswerOptions answer = new AnswerOptions(session, tables, request.answerMapper());
     return bodies.holdValues(
         request,
         valueCount,
         () ->
             tables.isEmpty()
-                ? startReads(request, write, reads, options, session, tables)
+                ? startReads(request, write, reads, options, answer)
                 : requireTables(tables)
-                    .thenCompose(_ -> startReads(request, write, reads, options, session, tables)));
+                    .thenCompose(_ -> startReads(request, write, reads, options, answer)));
   }
 
   private static Set<String> listTables(List<JsonObjectReader> reads) {
@@ -169,8 +178,7 @@ final class ContextRoutes {
       @Nullable DecisionEvent write,
       List<KeyRead> reads,
       ReadOptions options,
-      Session session,
-      Set<String> tables) {
+      AnswerOptions answer) {
     if (!keyPermits.tryAcquire(reads.size())) {
       String reason =
           "the node is at its limit of "
@@ -185,7 +193,7 @@ final class ContextRoutes {
                 write == null
                     ? clients.selectClient().read(keys, options)
                     : decideOnEvent(request, write, keys, options))
-        .thenComposeAsync(context -> encodeOrRefuse(context, session, tables), request.executor())
+        .thenComposeAsync(context -> encodeOrRefuse(context, answer), request.executor())
         .whenComplete((_, _) -> keyPermits.release(reads.size()));
   }
 
@@ -211,15 +219,14 @@ final class ContextRoutes {
   }
 
   /** An event may be stored, so an answer that cannot be encoded still has the write's result. */
-  CompletableFuture<ApiResponse> encodeOrRefuse(
-      DecisionContext context, Session session, Set<String> tables) {
+  CompletableFuture<ApiResponse> encodeOrRefuse(DecisionContext context, AnswerOptions answer) {
     return CompletableFuture.completedFuture(context)
-        .thenCompose(_ -> scheduleEncoding(context, session, tables))
+        .thenCompose(_ -> scheduleEncoding(context, answer))
         .exceptionallyCompose(
             failure ->
                 mayBeStored(context) && failure.getCause() instanceof ApiException refusal
                     ? CompletableFuture.completedFuture(
-                        encodeContext(refuseReads(context, refusal), session, tables, _ -> {}))
+                        encodeContext(refuseReads(context, refusal), answer, _ -> {}))
                     : CompletableFuture.failedFuture(failure));
   }
 
@@ -259,11 +266,11 @@ final class ContextRoutes {
 
   /** Encodes a large answer on a worker, so that it delays no other connection. */
   private CompletableFuture<ApiResponse> scheduleEncoding(
-      DecisionContext context, Session session, Set<String> tables) {
+      DecisionContext context, AnswerOptions answer) {
     int byteCount =
         context.results().stream().mapToInt(result -> result.features().getEncodedBytes()).sum();
     if (byteCount <= RequestBody.SMALL_BODY_BYTES) {
-      return CompletableFuture.completedFuture(encodeContext(context, session, tables, _ -> {}));
+      return CompletableFuture.completedFuture(encodeContext(context, answer, _ -> {}));
     }
     long limitBytes = encodingBytes.computeLimitBytes();
     if (encodingBytes.addBytes(byteCount) > limitBytes) {
@@ -277,8 +284,7 @@ final class ContextRoutes {
             workers,
             reservation ->
                 CompletableFuture.supplyAsync(
-                    () -> encodeLargeContext(context, session, tables, byteCount, reservation),
-                    workers),
+                    () -> encodeLargeContext(context, answer, byteCount, reservation), workers),
             () ->
                 CompletableFuture.failedFuture(
                     ApiException.unavailable(RequestMemory.TIMEOUT_REASON)))
@@ -287,13 +293,12 @@ final class ContextRoutes {
 
   private ApiResponse encodeLargeContext(
       DecisionContext context,
-      Session session,
-      Set<String> tables,
+      AnswerOptions answer,
       int featureBytes,
       RequestMemory.Reservation reservation) {
     try {
       reservation.addBytes(VALUE_BYTES_PER_BYTE * featureBytes);
-      return encodeContext(context, session, tables, reservation::addBytes);
+      return encodeContext(context, answer, reservation::addBytes);
     } catch (RequestMemory.LimitException e) {
       throw ApiException.badRequest(String.valueOf(e.getMessage()));
     }
@@ -353,7 +358,7 @@ final class ContextRoutes {
   }
 
   private ApiResponse encodeContext(
-      DecisionContext context, Session session, Set<String> tables, LongConsumer heapCounter) {
+      DecisionContext context, AnswerOptions answer, LongConsumer heapCounter) {
     WriteResult write = context.write();
     // An error response has no write result, so it must mean that nothing was stored.
     boolean mayBeStored = mayBeStored(context);
@@ -371,6 +376,7 @@ final class ContextRoutes {
             status == ReadStatus.REFUSED
                 ? HttpResponseStatus.SERVICE_UNAVAILABLE
                 : HttpResponseStatus.OK,
+            answer.mapper(),
             heapCounter,
             json -> {
               json.writeStringProperty("status", status.name());
@@ -380,7 +386,7 @@ final class ContextRoutes {
                   .filter(result -> result.status() == ReadStatus.REFUSED)
                   .findFirst()
                   .ifPresent(result -> json.writeStringProperty("error", result.error()));
-              json.writeStringProperty("session_token", session.toToken());
+              json.writeStringProperty("session_token", answer.session().toToken());
               if (write != null) {
                 json.writeName("write");
                 EventRoutes.writeResult(json, write, null);
@@ -389,7 +395,7 @@ final class ContextRoutes {
               for (ReadResult result : context.results()) {
                 metrics.recordRead(result.status().name());
                 result.stalenessBoundMillis().ifPresent(metrics::recordBound);
-                writeResult(json, result, write != null, tables.contains(result.view()));
+                writeResult(json, result, write != null, answer.tables().contains(result.view()));
               }
               json.writeEndArray();
             })

@@ -94,7 +94,7 @@ final class EventRoutes {
         request.findString("table"), () -> request.getString("stream"));
   }
 
-  private CompletableFuture<ApiResponse> writeEvents(ApiRequest request) {
+  CompletableFuture<ApiResponse> writeEvents(ApiRequest request) {
     String source = request.findString("source");
     Session session = ContextRoutes.openSession(request.findString("session_token"));
     FreshpipeClient client = clients.selectClient();

@@ -8,6 +8,7 @@ import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.SerializationFeature;
@@ -22,6 +23,14 @@ final class Json {
   static final int MAX_NUMBER_LENGTH = 1000;
 
   static final JsonMapper MAPPER = createMapper(StreamReadConstraints.DEFAULT_MAX_TOKEN_COUNT);
+
+  /** Has a non-finite double as a bare word, so that its type differs from that of a string. */
+  static final JsonMapper TYPED_MAPPER =
+      MAPPER
+          .rebuild()
+          .disable(JsonWriteFeature.WRITE_NAN_AS_STRINGS)
+          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+          .build();
 
   private static final int MAX_QUOTED_LENGTH = 100;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves a node's routes of reads and events on loopback, through one Java client. Every local
@@ -32,6 +33,7 @@ public final class Sidecar implements AutoCloseable {
   private final GatewayClients clients;
   private final ExecutorService workers = HttpServer.createWorkers();
   private final HttpListener listener;
+  private final @Nullable GrpcListener grpcListener;
 
   /** The nodes' status has what they see of the sidecar's requests, as for any Java client. */
   private record RemoteGateway(String clusterUrl) implements DataGateway {
@@ -63,20 +65,38 @@ public final class Sidecar implements AutoCloseable {
    * Connects to the cluster, blocking, and then listens on {@code port}.
    *
    * @param clusterUrl what errors name for the other routes
+   * @param grpcPort null for no gRPC port
    */
-  public Sidecar(FreshpipeClient.Builder builder, String clusterUrl, int port) throws IOException {
+  public Sidecar(
+      FreshpipeClient.Builder builder, String clusterUrl, int port, @Nullable Integer grpcPort)
+      throws IOException {
     HeapBudget budget = new HeapBudget(Runtime.getRuntime().maxMemory());
     // Each further client would cost the nodes its own frames.
     EventLoopGroup eventLoops = Sockets.createEventLoops("sidecar", 1);
     clients = GatewayClients.create(eventLoops, loop -> builder.eventLoop(loop).connect());
     RequestMetrics metrics = new RequestMetrics();
+    DataGateway gateway = new RemoteGateway(clusterUrl);
+    RequestMemory memory = new RequestMemory(budget, HttpServer.MAX_MEMORY_WAIT);
+    ContextRoutes contexts = new ContextRoutes(gateway, clients, metrics, workers, memory);
+    EventRoutes events = new EventRoutes(gateway, clients, metrics, memory);
+    // It opens first, so that a successful /readyz covers both ports.
+    grpcListener =
+        grpcPort == null
+            ? null
+            : new GrpcListener(
+                eventLoops.next(),
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), grpcPort),
+                contexts::readContext,
+                events::writeEvents,
+                workers,
+                memory);
     listener =
         new HttpListener(
             eventLoops,
             new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
             NodeSecurity.NONE,
             HttpLimits.createDefault(budget),
-            createRouter(clusterUrl, budget, metrics),
+            createRouter(clusterUrl, contexts, events),
             workers,
             metrics);
   }
@@ -85,22 +105,27 @@ public final class Sidecar implements AutoCloseable {
     return listener.getPort();
   }
 
+  public Optional<Integer> findGrpcPort() {
+    return Optional.ofNullable(grpcListener).map(GrpcListener::getPort);
+  }
+
   /** Waits up to 5 s for the client's writes, so that their callers get the results. */
   @Override
   public void close() {
     clients.getMainClient().close();
+    if (grpcListener != null) {
+      grpcListener.close();
+    }
     listener.close();
     workers.shutdownNow();
     var _ = clients.eventLoops().shutdownGracefully(0, 1, TimeUnit.SECONDS);
   }
 
-  private Router createRouter(String clusterUrl, HeapBudget budget, RequestMetrics metrics) {
+  private Router createRouter(String clusterUrl, ContextRoutes contexts, EventRoutes events) {
     Router router =
         new Router("a sidecar serves only reads and events, and the cluster is at " + clusterUrl);
-    DataGateway gateway = new RemoteGateway(clusterUrl);
-    RequestMemory memory = new RequestMemory(budget, HttpServer.MAX_MEMORY_WAIT);
-    new ContextRoutes(gateway, clients, metrics, workers, memory).addRoutes(router);
-    new EventRoutes(gateway, clients, metrics, memory).addStreamRoute(router);
+    contexts.addRoutes(router);
+    events.addStreamRoute(router);
     ApiResponse alive = ApiResponse.createText(HttpResponseStatus.OK, "ok\n");
     router.addRoute(HttpMethod.GET, "/healthz", _ -> CompletableFuture.completedFuture(alive));
     router.addRoute(HttpMethod.GET, "/readyz", _ -> checkReadiness(clusterUrl));

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannel;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -38,10 +39,36 @@ public final class PauseGuard {
     PauseGuard guard = new PauseGuard(System::nanoTime);
     Channel listener =
         Sockets.bindListener(eventLoops, address, initializer.andThen(guard::addHandler));
-    Future<?> timer =
-        listener.eventLoop().scheduleWithFixedDelay(guard::detectPause, 1, 1, TimeUnit.SECONDS);
-    var _ = listener.closeFuture().addListener(_ -> timer.cancel(false));
+    guard.startTimer(listener);
     return listener;
+  }
+
+  /** Guards every connection of a listener that a library will register and bind. */
+  public static ServerChannel guardListener(ServerChannel listener) {
+    PauseGuard guard = new PauseGuard(System::nanoTime);
+    listener
+        .pipeline()
+        .addFirst(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelActive(ChannelHandlerContext context) {
+                guard.startTimer(listener);
+                context.fireChannelActive();
+              }
+
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object connection) {
+                guard.addHandler((Channel) connection);
+                context.fireChannelRead(connection);
+              }
+            });
+    return listener;
+  }
+
+  private void startTimer(Channel listener) {
+    Future<?> timer =
+        listener.eventLoop().scheduleWithFixedDelay(this::detectPause, 1, 1, TimeUnit.SECONDS);
+    var _ = listener.closeFuture().addListener(_ -> timer.cancel(false));
   }
 
   void addHandler(Channel channel) {

@@ -9,6 +9,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -49,8 +50,7 @@ public final class Sockets {
     ServerBootstrap bootstrap =
         new ServerBootstrap()
             .group(eventLoops)
-            .channel(
-                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .channelFactory(Sockets::createServerChannel)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
@@ -58,16 +58,20 @@ public final class Sockets {
     RetransmissionOptions.getSupportedOptions().forEach(bootstrap::childOption);
     ChannelFuture binding = bootstrap.bind(address).awaitUninterruptibly();
     if (!binding.isSuccess()) {
-      throw new IOException(
-          "cannot listen on "
-              + address.getHostString()
-              + ":"
-              + address.getPort()
-              + ": "
-              + binding.cause(),
-          binding.cause());
+      throw describeBindFailure(address, binding.cause());
     }
     return binding.channel();
+  }
+
+  /** Creates an unbound listener for the loops of {@link #createEventLoops}. */
+  public static ServerChannel createServerChannel() {
+    return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+  }
+
+  public static IOException describeBindFailure(InetSocketAddress address, Throwable cause) {
+    return new IOException(
+        "cannot listen on " + address.getHostString() + ":" + address.getPort() + ": " + cause,
+        cause);
   }
 
   /**

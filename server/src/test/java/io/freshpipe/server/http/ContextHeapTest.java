@@ -117,7 +117,9 @@ class ContextHeapTest {
 
     ApiResponse response =
         routes
-            .encodeOrRefuse(new DecisionContext(List.of(result), 0, write), new Session(), Set.of())
+            .encodeOrRefuse(
+                new DecisionContext(List.of(result), 0, write),
+                new ContextRoutes.AnswerOptions(new Session(), Set.of(), Json.MAPPER))
             .join();
 
     JsonNode body = Json.MAPPER.readTree(response.body());
