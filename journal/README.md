@@ -27,6 +27,7 @@ Each entry records one decision or measurement as it was made: the problem, the 
 - [Peer connections](peer-connections.md)
 - [The election storm](election-storm.md)
 - [Leadership under load](leadership-under-load.md)
+- [Stalling machines](stalling-machines.md)
 - [One faulty node](one-node-failure.md)
 - [Which two failures a group survives](two-failures.md)
 - [A restart beside a dead node](restart-beside-dead-node.md)

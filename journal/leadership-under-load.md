@@ -25,7 +25,7 @@ It then has no spare capacity for 30 s, or a busy key's partition would move bac
 The first thresholds were 90% and 15 points. At full size, the nodes with the most steal time then stayed at 80 to 84%, beside a mean of 58%, and kept their leaderships.
 With `--decide`, which overloaded all nodes, those thresholds made 1,027 transfers in 210 s. The present ones were not run at full size.
 On twelve machines with `--decide`, a node with 0.68 of its two cores stolen made 18 such transfers. One with 1.36 stolen made none, but got its 20 leaderships back three times in 22 s, so it probably lost them to elections during its stalls.
-`LeadershipBackoff` does not count such a loss yet. That is the next step.
+[A rule for stalls](stalling-machines.md) now covers that.
 
 ## At full size
 

@@ -63,4 +63,4 @@ Independent testers (models) and reviews noted these while reading the code. Non
 
 - Refuted: in simulator seed 336 with append rounds forced on, a `before_write` answer seemed to precede no event. It named a child that was still copying, and the parent had the event at that offset.
 - Seen once each, on saturated CPUs under repeated faults: a rekey of 120,000 events did not end in 200 s, and an erasure with index nodes was still `PURGING` after 220 s.
-- Seen in 1 of 2,500 simulator seeds (3389 at a108eda4): the final search for an erased key could not read a segment, since a page failed its checksum. The seed injects a corrupt file. Whether a node should have replaced that segment by then was not traced.
+- Refuted: in simulator seed 3389 at a108eda4, the final search for an erased key could not read a segment. The seed corrupts one page of one replica's copy, which nothing had read yet. The node replaced it by itself 15 s later, and the search, which now waits for that, found no key.

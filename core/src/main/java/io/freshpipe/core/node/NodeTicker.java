@@ -69,11 +69,11 @@ final class NodeTicker {
             node.replicaSet().getReplicas().size(),
             context.getReplication().getPacer(),
             nowNanos);
-    context.getReplication().getHeartbeats().startTick(nowNanos, tick.latenessNanos());
-    context
-        .getReplication()
-        .getHeartbeats()
-        .compareWalLatency(context.getReplication().getWal(), nowNanos);
+    Heartbeats heartbeats = context.getReplication().getHeartbeats();
+    heartbeats.startTick(nowNanos, tick.latenessNanos());
+    heartbeats.recordStall(
+        tick.latenessNanos(), context.getRuntime().clock().getThreadCpuNanos(), nowNanos);
+    heartbeats.compareWalLatency(context.getReplication().getWal(), nowNanos);
     WatermarkAggregator watermarks = new WatermarkAggregator();
     wakeReplicasOnFault(timers, nowNanos);
     int dueCount =

@@ -19,6 +19,7 @@ import io.freshpipe.core.raft.Heartbeats;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.raft.RaftMessage;
 import io.freshpipe.core.raft.RaftMessageCodec;
+import io.freshpipe.core.raft.StallDetector;
 import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.runtime.DecisionMetrics;
 import io.freshpipe.core.runtime.NodeRuntime;
@@ -163,6 +164,11 @@ public final class Shard {
   /** Returns whether the frames of a flush wait for its sync. */
   public boolean isAwaitingSync() {
     return context.getReplication().getPacer().isFlushing();
+  }
+
+  /** See {@link StallDetector#getStallRatio}. */
+  public double getStallRatio() {
+    return context.getReplication().getHeartbeats().getStalls().getStallRatio();
   }
 
   /** Returns the share of time in which the loop is awake. Any thread may call this. */

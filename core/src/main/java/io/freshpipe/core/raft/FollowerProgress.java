@@ -131,6 +131,10 @@ final class FollowerProgress {
     return link.computeSpareLeadershipCount(nowNanos) > 0;
   }
 
+  int getStallMillis() {
+    return link.getPeerStallMillis();
+  }
+
   int getLoadPercent() {
     return link.getPeerLoadPercent();
   }

@@ -13,11 +13,12 @@ import io.freshpipe.protocol.ByteWriter;
  * @param roundTripMillis the sender's shortest recent round trip to any peer
  * @param walPeakMillis the sender's {@link WalLatency#computePeakNanos}
  * @param defersLeadership whether the sender is rebuilding replicas, which leaves little CPU for
- *     leading, is {@linkplain Heartbeats#isColderThanPeers cold}, or is in its {@link
- *     LeadershipBackoff}
+ *     leading, is {@linkplain Heartbeats#isColderThanPeers cold}, {@linkplain
+ *     StallDetector#isStalling stalls}, or is in its {@link LeadershipBackoff}
  * @param isWarmingUp whether the sender has started too recently to take over a peer's load
  * @param isLosingPackets whether many of the sender's packets to the receiver are lost
  * @param load an optional field, which release 0.4.0 does not send
+ * @param stallMillis the sender's {@link StallDetector#getStallMillis}; an optional field
  */
 public record Heartbeat(
     long sequence,
@@ -28,8 +29,10 @@ public record Heartbeat(
     boolean requestsAnswer,
     boolean isWarmingUp,
     boolean isLosingPackets,
-    Load load) {
+    Load load,
+    int stallMillis) {
   private static final int LOAD_TAG = 1;
+  private static final int STALL_TAG = 2;
 
   /**
    * The effects of the sender's load.
@@ -65,6 +68,9 @@ public record Heartbeat(
           writer.writeVarLong(load.pacingIntervalMillis());
           writer.writeVarLong(load.pacedEchoNanos());
         });
+    if (stallMillis > 0) {
+      writer.writeField(STALL_TAG, () -> writer.writeVarLong(stallMillis));
+    }
   }
 
   public static Heartbeat readFrom(ByteReader reader) {
@@ -80,6 +86,7 @@ public record Heartbeat(
         reader.seekField(LOAD_TAG)
             ? new Load(
                 reader.readVarInt(), reader.readVarInt(), reader.readVarInt(), reader.readVarLong())
-            : Load.UNKNOWN);
+            : Load.UNKNOWN,
+        reader.seekField(STALL_TAG) ? reader.readVarInt() : 0);
   }
 }

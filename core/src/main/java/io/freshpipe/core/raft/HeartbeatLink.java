@@ -35,7 +35,7 @@ final class HeartbeatLink {
   private long gapCount;
   private final Map<ShardId, PeerShard> peerShards = new HashMap<>();
   private Heartbeat received =
-      new Heartbeat(0, 0, 0, 0, false, false, false, false, Heartbeat.Load.UNKNOWN);
+      new Heartbeat(0, 0, 0, 0, false, false, false, false, Heartbeat.Load.UNKNOWN, 0);
   private FrameStamp stamp;
   private long receivedCount;
   // The first heartbeat since which no frame from the peer is known to be lost.
@@ -117,6 +117,7 @@ final class HeartbeatLink {
       boolean defersLeadership,
       boolean isWarmingUp,
       LeadershipCapacity capacity,
+      int stallMillis,
       long pacingIntervalNanos,
       long nowNanos) {
     long heldNanos = Math.min(pacingIntervalNanos, nowNanos - stamp.receivedNanos());
@@ -135,7 +136,8 @@ final class HeartbeatLink {
             capacity.computeSpareCount(nowNanos),
             capacity.getLoadPercent(),
             (int) TimeUnit.NANOSECONDS.toMillis(pacingIntervalNanos),
-            heldNanos == 0 ? 0 : stamp.senderNanos() + heldNanos));
+            heldNanos == 0 ? 0 : stamp.senderNanos() + heldNanos),
+        stallMillis);
   }
 
   /**
@@ -217,6 +219,10 @@ final class HeartbeatLink {
   /** Returns the time for which the peer may hold a message back, which is no sign of a fault. */
   long getPeerPacingNanos() {
     return TimeUnit.MILLISECONDS.toNanos(received.load().pacingIntervalMillis());
+  }
+
+  int getPeerStallMillis() {
+    return received.stallMillis();
   }
 
   int getPeerLoadPercent() {

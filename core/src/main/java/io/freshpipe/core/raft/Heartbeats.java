@@ -32,6 +32,7 @@ public final class Heartbeats {
   private final RoundTripMonitor roundTrips = new RoundTripMonitor();
   private final LeadershipBackoff backoff = new LeadershipBackoff();
   private final LeadershipCapacity capacity = new LeadershipCapacity();
+  private final StallDetector stalls = new StallDetector();
   private long pacingIntervalNanos;
   private long silenceEndNanos = Long.MAX_VALUE;
   private long graceEndNanos;
@@ -87,6 +88,17 @@ public final class Heartbeats {
     return capacity;
   }
 
+  public StallDetector getStalls() {
+    return stalls;
+  }
+
+  /**
+   * See {@link StallDetector#recordTick}. The stalls of a start end with it, so they do not count.
+   */
+  public void recordStall(long latenessNanos, long cpuNanos, long nowNanos) {
+    stalls.recordTick(isWarmingUp && !hasBeenWarm ? 0 : latenessNanos, cpuNanos, nowNanos);
+  }
+
   /** See {@link RoundTripMonitor#isOverloaded}. */
   boolean isOverloaded() {
     return roundTrips.isOverloaded();
@@ -117,7 +129,11 @@ public final class Heartbeats {
   }
 
   public void onTick(long nowNanos, long latenessNanos) {
-    capacity.onTick(nowNanos);
+    stalls.compareWithPeers(() -> computeMedianStallMillis(nowNanos));
+    if (stalls.isStalling()) {
+      backoff.recordSlowness(nowNanos);
+    }
+    capacity.onTick(stalls.isStalling(), nowNanos);
     roundTrips.recordLoopState(latenessNanos, capacity.isSaturated());
     detectPacketLoss(nowNanos);
     isColderThanPeers =
@@ -186,9 +202,13 @@ public final class Heartbeats {
           link.createHeartbeat(
               roundTrips.getMinMillis(),
               walPeakMillis,
-              isRecovering || isColderThanPeers || backoff.isActive(nowNanos),
+              isRecovering
+                  || isColderThanPeers
+                  || stalls.isStalling()
+                  || backoff.isActive(nowNanos),
               isWarmingUp,
               capacity,
+              stalls.getStallMillis(),
               pacingIntervalNanos,
               nowNanos),
           link.peerId);
@@ -237,6 +257,17 @@ public final class Heartbeats {
   /** See {@link RoundTripMonitor#computeTimeoutExtensionNanos}. */
   long computeTimeoutExtensionNanos() {
     return roundTrips.computeTimeoutExtensionNanos();
+  }
+
+  /** Returns the upper median. It includes silent peers, since this node may just have stalled. */
+  private int computeMedianStallMillis(long nowNanos) {
+    int[] stallMillis =
+        links.values().stream()
+            .filter(link -> link.isUsed(nowNanos))
+            .mapToInt(HeartbeatLink::getPeerStallMillis)
+            .sorted()
+            .toArray();
+    return stallMillis.length == 0 ? stalls.getStallMillis() : stallMillis[stallMillis.length / 2];
   }
 
   private boolean areMostPeersWarm(long nowNanos) {

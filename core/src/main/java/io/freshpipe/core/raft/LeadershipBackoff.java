@@ -3,9 +3,9 @@ package io.freshpipe.core.raft;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Delays the return of leaderships to a node whose round trips or lookups become slow again and
- * again. If leading overloads the node, it seems healthy as soon as it has yielded. See
- * journal/hundred-machines-tail.md.
+ * Delays the return of leaderships to a node that stalls, or whose round trips or lookups become
+ * slow, again and again. If leading overloads the node, it seems healthy as soon as it has yielded.
+ * See journal/hundred-machines-tail.md.
  */
 final class LeadershipBackoff {
   private static final long MIN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);

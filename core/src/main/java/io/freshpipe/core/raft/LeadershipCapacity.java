@@ -29,6 +29,7 @@ final class LeadershipCapacity {
   private int replicaCount;
   private int leaderCount;
   private int loadPercent;
+  private boolean isStalling;
   private long unsaturatedNanos;
   // Until then, slow lookups or the shard's own transfers show that it has no spare capacity.
   private long exhaustionEndNanos = Long.MIN_VALUE;
@@ -51,7 +52,8 @@ final class LeadershipCapacity {
     return loadPercent;
   }
 
-  void onTick(long nowNanos) {
+  void onTick(boolean isStalling, long nowNanos) {
+    this.isStalling = isStalling;
     unsaturatedNanos = isSaturated() ? unsaturatedNanos : nowNanos;
   }
 
@@ -72,13 +74,18 @@ final class LeadershipCapacity {
     return loadPercent > SATURATED_PERCENT;
   }
 
+  /** Returns whether another leadership would be better off on most peers. */
+  boolean isShortOfCpu() {
+    return isSaturated() || isStalling;
+  }
+
   void recordSlowLookup(long nowNanos) {
     exhaustionEndNanos = Math.max(exhaustionEndNanos, nowNanos + SLOW_LOOKUP_RETENTION_NANOS);
   }
 
   /** The limit is half of the replicas, which each survivor of three nodes must lead anyway. */
   int computeSpareCount(long nowNanos) {
-    return isSaturated() || nowNanos < exhaustionEndNanos
+    return isShortOfCpu() || nowNanos < exhaustionEndNanos
         ? 0
         : Math.max(0, Math.ceilDiv(replicaCount, 2) - leaderCount);
   }

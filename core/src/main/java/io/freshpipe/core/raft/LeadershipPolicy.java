@@ -95,6 +95,9 @@ final class LeadershipPolicy {
     if (isPreferred && nowNanos - follower.getStableSinceNanos() > PREFERRED_LEADER_STABLE_NANOS) {
       return TransferReason.PREFERRED_LEADER;
     }
+    if (heartbeats.getStalls().stallsMoreThan(follower.getStallMillis())) {
+      return TransferReason.CPU_STALLS;
+    }
     if (follower.hasFasterLink() && !heartbeats.isOverloaded()) {
       return TransferReason.FASTER_LINK;
     }

@@ -601,7 +601,7 @@ public final class RaftGroup {
 
     @Override
     public int getStaggerCount() {
-      boolean isFit = isEligible() && !host.getHeartbeats().getCapacity().isSaturated();
+      boolean isFit = isEligible() && !host.getHeartbeats().getCapacity().isShortOfCpu();
       return planner.getTarget().getRank(nodeId) + (isFit ? 0 : INELIGIBLE_RANK_PENALTY);
     }
 

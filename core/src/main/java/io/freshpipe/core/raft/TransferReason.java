@@ -14,6 +14,7 @@ public enum TransferReason {
   PREFERRED_LEADER(LeaderEligibility.SERVING),
   FASTER_LINK(LeaderEligibility.SERVING),
   OVERLOAD(LeaderEligibility.SERVING),
+  CPU_STALLS(LeaderEligibility.SERVING),
   LOST_QUORUM(LeaderEligibility.SERVING);
 
   private final LeaderEligibility eligibility;
@@ -30,6 +31,7 @@ public enum TransferReason {
   boolean needsSpareCapacity() {
     return this == FASTER_LINK
         || this == OVERLOAD
+        || this == CPU_STALLS
         || this == SLOW_LOOKUP
         || this == PREFERRED_LEADER;
   }

@@ -20,7 +20,7 @@ class ElectionTimerTest {
     for (int sequence = 1; sequence <= 30; sequence++) {
       nowNanos += 100 * MILLISECOND;
       heartbeats.onHeartbeat(
-          new Heartbeat(sequence, 0, 0, 0, false, false, false, false, Heartbeat.Load.UNKNOWN),
+          new Heartbeat(sequence, 0, 0, 0, false, false, false, false, Heartbeat.Load.UNKNOWN, 0),
           new FrameStamp(2, nowNanos, nowNanos - roundTripMillis * MILLISECOND, nowNanos));
     }
     ElectionTimer timer = new ElectionTimer(createHost());

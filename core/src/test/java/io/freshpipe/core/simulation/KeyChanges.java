@@ -7,6 +7,7 @@ import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.NodeState;
+import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.ViewEntry;
@@ -20,6 +21,8 @@ import java.util.function.UnaryOperator;
 
 /** The steps of a run in which the operator erases keys and adds one, beside any scenario. */
 final class KeyChanges {
+  private static final long SCRUB_TIMEOUT_NANOS = 180 * SECOND;
+
   private final SimulatedCluster cluster;
   private final Workload workload;
   private final TransferWorkload transfers;
@@ -117,15 +120,30 @@ final class KeyChanges {
                     cluster.getNewestMetadata().findNode(machine.getId()).state()
                         != NodeState.REMOVED)
             .toList();
-    try {
-      List<String> copies = KeySearch.findCopies(cluster, members, key);
-      if (!copies.isEmpty()) {
-        throw new InvariantViolation(
-            "no file has an erased key",
-            key + " is in " + copies + " after " + transfers.getHistory().describeKey(key));
+    List<String> copies = findCopiesAfterScrub(members, key);
+    if (!copies.isEmpty()) {
+      throw new InvariantViolation(
+          "no file has an erased key",
+          key + " is in " + copies + " after " + transfers.getHistory().describeKey(key));
+    }
+  }
+
+  /**
+   * A damaged page that no task reads stays until the scrubber finds it, after a minute or more.
+   */
+  private List<String> findCopiesAfterScrub(List<SimulatedMachine> members, String key) {
+    long deadlineNanos = cluster.getTimeline().getNowNanos() + SCRUB_TIMEOUT_NANOS;
+    while (true) {
+      try {
+        return KeySearch.findCopies(cluster, members, key);
+      } catch (IOException e) {
+        if (!(e.getCause() instanceof MalformedDataException)
+            || cluster.getTimeline().getNowNanos() > deadlineNanos) {
+          throw new UncheckedIOException(e);
+        }
+
+        cluster.getTimeline().runFor(SECOND);
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 

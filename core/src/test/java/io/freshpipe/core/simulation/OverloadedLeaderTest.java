@@ -89,13 +89,14 @@ final class OverloadedLeaderTest {
     }
   }
 
-  /** Lets the node's loop run only every 60 ms. */
+  /** Makes the node's loop compute for 60 ms between two of its steps. */
   private static void overloadNode(DirectedCluster test, int nodeId, long durationNanos) {
     SimulatedProcess process = test.cluster.findProcess(nodeId);
     long endNanos = test.timeline.getNowNanos() + durationNanos;
     while (test.timeline.getNowNanos() < endNanos) {
       process.pause();
       test.timeline.runFor(60 * MILLISECOND);
+      process.getClock().addCpuNanos(60 * MILLISECOND);
       process.resume();
       test.timeline.runFor(MILLISECOND / 10);
     }

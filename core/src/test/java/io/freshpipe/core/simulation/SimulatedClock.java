@@ -81,6 +81,10 @@ final class SimulatedClock implements NodeClock {
     stepAwakeNanos = nanos;
   }
 
+  void addCpuNanos(long nanos) {
+    cpuNanos += nanos;
+  }
+
   void addAwakeNanos(long nanos) {
     awakeNanos += nanos;
   }

@@ -105,6 +105,11 @@ public final class ShardLoops {
         Shard::getLoopLoad);
     registerShardGauge(
         registry,
+        "freshpipe_loop_stall_ratio",
+        "The share of the last 20 s in which a shard's event loop was late for lack of a CPU.",
+        Shard::getStallRatio);
+    registerShardGauge(
+        registry,
         "freshpipe_pacing_interval_seconds",
         "The time over which a shard and its producers collect writes. It rises with the load.",
         shard -> shard.getPacingIntervalNanos() / 1e9);

@@ -1,0 +1,29 @@
+# Stalling machines
+
+## Problem
+
+A hypervisor stops some machines again and again for 50 to 1,000 ms. A read hedges around that, but a write, a proof and a decision with `write` wait for their leader.
+In the [15-minute run](paced-cluster.md) on 100 machines, a typical node lost 0.07 core to steal time, and over 30 nodes lost 0.9 core or more in their worst hundredth of the run.
+The only rule that answered was the one for a [saturated loop](leadership-under-load.md). It needs 80% load for 3 s, and then takes 10 s. A node whose stalls caused elections got its leaderships back 2 s after each.
+
+## Rule
+
+`StallDetector` takes each tick's lateness, less the loop's own CPU time and 10 ms. Heartbeats carry the sum of the last 20 s.
+
+| part | why |
+| --- | --- |
+| The loop's CPU time does not count. | A busy key would take that lateness to the next node, and drive all of its leaderships away too. |
+| The longest stall of the window does not count. | One pause predicts no other, and is over when it is measured. |
+| The rest must exceed three times the peers' median by 200 ms. | Fewer than half of the nodes can qualify. Moving 20 leaderships away and back delays writes about as much as 200 ms of stalls, by estimate. |
+| All leaderships leave at once, to followers with a third of the stalls and spare capacity. | Unlike load, stalls do not shrink with each leadership that leaves. |
+| The node takes none, and campaigns last, until it is under half of that threshold. `LeadershipBackoff` counts the period. | A first return takes at most 22 s, and later ones 30 s to 4 minutes more. |
+
+In `StallingMachineTest`, a node with a quarter of its time leads nothing after 1 s, one with two stalls of 60 ms a second after 6 s, and one with longer stalls after the second or third. Three equally stalling nodes make no such transfer in two minutes.
+
+## Not built
+
+| option | why not |
+| --- | --- |
+| Steal time from `/proc/stat` | It misses quotas and other processes, and cannot tell many short gaps from one long one. |
+| An exponential mean | After a bad minute, it would keep the leaderships away for several more. |
+| A lower `LeaderEligibility` | An impairment wakes all idle replicas, which a node that is short of CPU time can least afford. |
