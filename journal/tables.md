@@ -61,10 +61,13 @@ An erased record supersedes nothing. Otherwise an erased version 9 would remove 
 
 `TableTest` has a scenario for each.
 
-## Open bug: a tombstone that Kafka removes unread
+## A tombstone that Kafka removes unread
 
-A table's reader skips compacted offsets, since a later record normally supersedes them. A removed tombstone leaves the same gap and no later record, so its row stays `FRESH`. `TopicIntegrationTest` reproduces it with a real broker.
-A fix could report a gap as a loss if the partition was unread for longer than `delete.retention.ms`. That needs the topic's setting, and the time of each stored position.
+A table's reader skips compacted offsets, since a later record normally supersedes them. A removed tombstone leaves the same gap and no later record, so its row stayed `FRESH`.
+Each position has a time before which Kafka acknowledged no unread record. `TombstoneCheck` reports a gap as a loss if that time is at least `delete.retention.ms` ago. It asks for the setting only at a gap.
+An initial load has no such time, and counts from 15 s after its start. Without that margin, a topic with a retention of milliseconds could never be loaded. A cleaner with a shorter backoff could defeat it.
+
+Repairing the table would be better than stopping it. That needs a list of the table's keys, to compare with the topic's, and no scan yields one yet.
 
 ## Clients of 0.4.0
 

@@ -45,10 +45,6 @@ record EventCopies(StreamSchema stream) {
             index ->
                 "if(field_%d::VARCHAR <> '', %d, 0)"
                     .formatted(keys.get(index).fieldIndex(), 1 << index));
-    String hashedFields =
-        joinTerms(
-            stream.fields().size(), ", ", index -> isTimeField(index) ? "0" : "field_" + index);
-    // DuckDB's own hash collides for strings that differ near the ends of two 8-byte blocks.
     database.executeSql(
         """
         CREATE OR REPLACE TABLE variants AS
@@ -56,13 +52,24 @@ record EventCopies(StreamSchema stream) {
           content_hash, min(key_index) AS first_key_index, bit_or(1 << key_index) AS key_mask,
           (any_value(expected_mask) & ~key_mask) <> 0 AS is_partial
         FROM (SELECT row_id, time, log_time, list_position(%s, entity) - 1 AS key_index,
-          md5_number(json_array(id, %s)::VARCHAR) AS content_hash, %s AS expected_mask FROM events)
+          %s AS content_hash, %s AS expected_mask FROM events)
         GROUP BY content_hash, time
         """
             .formatted(
                 keys.stream().map(StreamSchema.KeyBinding::entityId).toList(),
-                hashedFields,
+                formatContentHash(),
                 expectedMask));
+  }
+
+  /** Returns the SQL for a hash of a record's id and fields, without its time. */
+  String formatContentHash() {
+    // DuckDB's own hash collides for strings that differ near the ends of two 8-byte blocks.
+    return "md5_number(json_array(id, %s)::VARCHAR)"
+        .formatted(
+            joinTerms(
+                stream.fields().size(),
+                ", ",
+                index -> isTimeField(index) ? "0" : "field_" + index));
   }
 
   /** The retry of a partial write can have a new time, which only the remaining keys store. */

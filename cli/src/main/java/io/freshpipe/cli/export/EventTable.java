@@ -7,10 +7,8 @@ import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.KeyFields;
 import io.freshpipe.protocol.record.RecordCursor;
-import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.ScalarValues;
 import io.freshpipe.protocol.scan.EventSelection;
-import io.freshpipe.protocol.scan.RecordFilter;
 import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
 import java.io.IOException;
@@ -25,8 +23,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.BiFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * The table {@code events} of a job. It has the scanned record's {@code entity} and {@code key},
@@ -36,9 +32,6 @@ import java.util.stream.IntStream;
 final class EventTable {
   static final String NAME = "events";
 
-  /** How long before a cursor a write can have reached some keys, and still reach the others. */
-  private static final long PARTIAL_WRITE_MILLIS = 2 * RecordTimes.RESEND_WINDOW_MILLIS;
-
   private final ScanJob job;
   private final StreamSchema stream;
   private final String tableName;
@@ -47,7 +40,7 @@ final class EventTable {
     this(job, stream, NAME);
   }
 
-  /** Opens a further table, for {@link #fetchKeyEvents}. */
+  /** Opens a further table, for the events of some keys. */
   EventTable(ScanJob job, StreamSchema stream, String tableName) throws IOException, SQLException {
     this.tableName = tableName;
     this.job = job;
@@ -135,11 +128,10 @@ final class EventTable {
   String fetchEvents(EventSelection selection, boolean alignsResends, IntToLongFunction maxOffsets)
       throws InterruptedException, ExecutionException, SQLException {
     scanKeys(
-        stream.keys(),
-        (entityId, partition) ->
+        (key, partition) ->
             new ScanQuery(
                 ScanQuery.Kind.EVENTS,
-                entityId,
+                key.entityId(),
                 List.of(),
                 selection,
                 List.of(),
@@ -148,62 +140,15 @@ final class EventTable {
     return new EventCopies(stream).selectDistinctEvents(job.getDatabase(), alignsResends);
   }
 
-  /**
-   * Stores the selected events that their first key has accepted between two cursors, and returns
-   * their FROM clause.
-   */
-  String fetchNewEvents(EventSelection selection, ExportCursor previous, ExportCursor next)
-      throws InterruptedException, ExecutionException, SQLException, IOException {
-    scanKeys(
-        stream.keys(),
-        (entityId, partition) ->
-            new ScanQuery(
-                ScanQuery.Kind.FIRST_KEY_EVENTS,
-                entityId,
-                List.of(),
-                selection,
-                List.of(),
-                previous.getOffset(partition) + 1,
-                next.getOffset(partition),
-                0));
-    if (!previous.hasAllKeys()) {
-      return NAME;
-    }
-    RecordFilter recentRecords =
-        RecordFilter.ALL.withLogAppendTimes(previous.time() - PARTIAL_WRITE_MILLIS, Long.MAX_VALUE);
-    new EventTable(job, stream, "exported")
-        .scanKeys(
-            stream.keys().subList(1, stream.keys().size()),
-            (entityId, partition) ->
-                new ScanQuery(
-                        ScanQuery.Kind.EVENTS,
-                        entityId,
-                        List.of(),
-                        selection,
-                        List.of(),
-                        previous.getOffset(partition),
-                        0)
-                    .withFilter(recentRecords));
-    return "events ANTI JOIN exported ON events.id = exported.id AND events.time = exported.time"
-        + IntStream.range(0, stream.fields().size())
-            .mapToObj(" AND events.field_%1$d IS NOT DISTINCT FROM exported.field_%1$d"::formatted)
-            .collect(Collectors.joining());
-  }
-
-  /** {@code createQuery} takes an entity's id and a partition. */
-  private void scanKeys(
-      List<StreamSchema.KeyBinding> keys, BiFunction<Integer, Integer, ScanQuery> createQuery)
+  /** {@code createQuery} takes a key and a partition. */
+  void scanKeys(BiFunction<StreamSchema.KeyBinding, Integer, ScanQuery> createQuery)
       throws InterruptedException, ExecutionException {
-    for (StreamSchema.KeyBinding key : keys) {
+    for (StreamSchema.KeyBinding key : stream.keys()) {
       for (int partition = 0; partition < job.getPartitionCount(); partition++) {
         job.submitScan(
             "events by " + key.entity(),
             new ScanJob.Scan(
-                tableName,
-                partition,
-                partition,
-                createQuery.apply(key.entityId(), partition),
-                _ -> true));
+                tableName, partition, partition, createQuery.apply(key, partition), _ -> true));
       }
     }
     job.awaitAllScans();

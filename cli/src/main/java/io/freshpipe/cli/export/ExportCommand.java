@@ -71,15 +71,12 @@ public final class ExportCommand implements Callable<Integer> {
         ClusterHistory history = client.getRoutingTable().history();
         cursor =
             new ExportCursor(
-                stream.id(),
-                history.getCurrentId(),
-                job.getStartTime(),
-                previous == null && entityKey == null,
-                job.fetchStartOffsets());
+                stream.id(), history.getCurrentId(), job.getStartTime(), job.fetchStartOffsets());
+
         String source = EventTable.NAME;
         if (previous != null) {
           previous.requireContinuation(cursor, stream, history);
-          source = events.fetchNewEvents(selection, previous, cursor);
+          source = new NewEvents(job, stream, previous, cursor).fetchEvents(events, selection);
         } else if (entityKey == null) {
           source = events.fetchEvents(selection, /* alignsResends= */ true, cursor::getOffset);
         } else {

@@ -17,12 +17,10 @@ import java.util.zip.CRC32C;
  * The records that an export has covered. See journal/export-cursor.md.
  *
  * @param time the cluster time at which the export began
- * @param hasAllKeys whether it also wrote the events that only a later key had stored
  * @param offsets the last offset of each partition
  */
-record ExportCursor(
-    int streamId, HistoryId historyId, long time, boolean hasAllKeys, List<Long> offsets) {
-  private static final int VERSION = 1;
+record ExportCursor(int streamId, HistoryId historyId, long time, List<Long> offsets) {
+  private static final int VERSION = 2;
 
   /** Throws {@link CommandException} unless {@link #formatText} returned {@code text}. */
   static ExportCursor parseText(String text) {
@@ -34,7 +32,6 @@ record ExportCursor(
                 input.readVarInt(),
                 HistoryId.readFrom(input),
                 input.readVarLong(),
-                input.readBoolean(),
                 input.readList(input::readVarLong));
         // The text ends in a checksum.
         if (!cursor.offsets().isEmpty() && cursor.formatText().equals(text)) {
@@ -53,7 +50,7 @@ record ExportCursor(
     output.writeVarLong(streamId);
     historyId.writeTo(output);
     output.writeVarLong(time);
-    output.writeBoolean(hasAllKeys);
+
     output.writeList(offsets, offset -> output.writeVarLong(offset));
     CRC32C checksum = new CRC32C();
     checksum.update(output.toByteArray());

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 
 /** Divides a selection of keys, or of their events, into scans of bounded size. */
@@ -20,6 +21,7 @@ final class KeyedScans {
   private final ScanJob job;
   private final String stage;
   private final ScanJob.Scan template;
+  private final IntToLongFunction maxOffsets;
   private Map<String, Set<Long>> hashesByKey = new LinkedHashMap<>();
   private int partition;
   private int byteCount;
@@ -27,6 +29,12 @@ final class KeyedScans {
 
   /** Each scan gets its own number, partition, keys and event hashes. */
   KeyedScans(ScanJob job, String stage, ScanJob.Scan template) {
+    this(job, stage, template, _ -> ScanQuery.LATEST_OFFSET);
+  }
+
+  /** Omits the records above each partition's {@code maxOffsets}. */
+  KeyedScans(ScanJob job, String stage, ScanJob.Scan template, IntToLongFunction maxOffsets) {
+    this.maxOffsets = maxOffsets;
     this.job = job;
     this.stage = stage;
     this.template = template;
@@ -72,11 +80,14 @@ final class KeyedScans {
     ScanQuery base = template.query();
     ScanQuery query =
         new ScanQuery(
-            base.kind(),
-            base.entityId(),
-            base.viewIds(),
-            base.events().withEventHashes(hashes),
-            selected.keySet().stream().map(ScanQuery.Key::new).toList());
+                base.kind(),
+                base.entityId(),
+                base.viewIds(),
+                base.events().withEventHashes(hashes),
+                selected.keySet().stream().map(ScanQuery.Key::new).toList(),
+                maxOffsets.applyAsLong(partition),
+                0)
+            .withFilter(base.filter());
     // A query has every combination of its keys and hashes, so two can share an event.
     Predicate<ScanRow> isRowKept =
         row -> hashes.length == 0 || isSelected(selected, RecordCursor.openRecord(row.record()));

@@ -40,7 +40,6 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -177,9 +176,6 @@ class TopicIntegrationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A table's reader cannot tell a removed tombstone from a superseded record",
-      withExceptions = DeletedRowError.class)
   void rowIsNotFreshAfterKafkaRemovesItsUnreadTombstone() throws Exception {
     kafka.createTopic("unblocked", 1);
     setTopicConfig("unblocked", "segment.ms", "100");
@@ -201,14 +197,22 @@ class TopicIntegrationTest {
       fixture.startNodes();
     }
 
-    assertThat(readCurrentRow("unblocked", "retained").path("exists").asBoolean()).isTrue();
-    if (readCurrentRow("unblocked", "deleted").path("exists").asBoolean()) {
-      throw new DeletedRowError();
-    }
-  }
+    waitForStatus("a tombstone may be missing");
+    String read = "{\"reads\": [{\"table\": \"unblocked\", \"key\": \"deleted\"}]}";
+    assertThat(
+            fixture
+                .callRoute(2, "POST", "/v1/context", read)
+                .json()
+                .at("/results/0/status")
+                .asString())
+        .isNotEqualTo("FRESH");
 
-  private static final class DeletedRowError extends AssertionError {
-    private static final long serialVersionUID = 1;
+    fixture.runSuccessfully("drop", "--table", "unblocked");
+
+    fixture.runSuccessfully("apply", fixture.writeFile("unblocked.yaml", table), "--wait");
+
+    assertThat(readCurrentRow("unblocked", "retained").path("exists").asBoolean()).isTrue();
+    assertThat(readCurrentRow("unblocked", "deleted").path("exists").asBoolean()).isFalse();
   }
 
   @Test

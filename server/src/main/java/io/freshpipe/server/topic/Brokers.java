@@ -47,6 +47,9 @@ interface Brokers {
   CompletableFuture<Map<Integer, LoadRange>> fetchRanges(
       Node broker, Map<Integer, Integer> epochsByPartition);
 
+  /** Returns the topic's {@code delete.retention.ms}, or Kafka's default if that is hidden. */
+  CompletableFuture<Long> fetchDeleteRetentionMillis(Node broker);
+
   /** Returns the offset at which each partition's given leader epoch ends in its leader's log. */
   CompletableFuture<Map<Integer, Long>> fetchEpochEndOffsets(
       Node broker, Map<Integer, Integer> epochsByPartition);

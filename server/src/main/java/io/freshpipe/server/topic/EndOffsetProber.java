@@ -90,6 +90,14 @@ final class EndOffsetProber {
     return runRound();
   }
 
+  /** See {@link Brokers#fetchDeleteRetentionMillis}. */
+  CompletableFuture<Long> fetchDeleteRetentionMillis() {
+    return knownBrokers.values().stream()
+        .findFirst()
+        .map(brokers::fetchDeleteRetentionMillis)
+        .orElseGet(() -> CompletableFuture.failedFuture(new KafkaException("no broker answers")));
+  }
+
   /** Returns the newest leaders that any broker has named. */
   View getView() {
     return new View(topicId, Map.copyOf(leaders), List.copyOf(knownBrokers.values()));

@@ -23,6 +23,10 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
@@ -33,6 +37,8 @@ import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -47,6 +53,7 @@ import org.jspecify.annotations.Nullable;
 final class KafkaBrokers implements Brokers, Executor, AutoCloseable {
   private static final int TIMEOUT_MILLIS = 1500;
   private static final int MAX_IN_FLIGHT_COUNT = 4;
+  private static final long DEFAULT_DELETE_RETENTION_MILLIS = TimeUnit.DAYS.toMillis(1);
 
   private final String topic;
   private final Metrics metrics = new Metrics();
@@ -188,6 +195,31 @@ final class KafkaBrokers implements Brokers, Executor, AutoCloseable {
                 offsets.put(partition.partition(), partition.endOffset());
               }
               return offsets;
+            });
+  }
+
+  @Override
+  public CompletableFuture<Long> fetchDeleteRetentionMillis(Node broker) {
+    DescribeConfigsResource resource =
+        new DescribeConfigsResource()
+            .setResourceType(ConfigResource.Type.TOPIC.id())
+            .setResourceName(topic)
+            .setConfigurationKeys(List.of(TopicConfig.DELETE_RETENTION_MS_CONFIG));
+    return sendRequest(
+            broker,
+            new DescribeConfigsRequest.Builder(
+                new DescribeConfigsRequestData().setResources(List.of(resource))))
+        .thenApply(
+            response -> {
+              var result = ((DescribeConfigsResponse) response).data().results().getFirst();
+              if (result.errorCode() != Errors.TOPIC_AUTHORIZATION_FAILED.code()) {
+                checkErrorCode(broker, result.errorCode());
+              }
+              return result.configs().stream()
+                  .filter(config -> config.name().equals(TopicConfig.DELETE_RETENTION_MS_CONFIG))
+                  .map(config -> Long.valueOf(config.value()))
+                  .findFirst()
+                  .orElse(DEFAULT_DELETE_RETENTION_MILLIS);
             });
   }
 

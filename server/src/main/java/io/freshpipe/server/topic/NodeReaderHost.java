@@ -93,6 +93,11 @@ final class NodeReaderHost implements ReaderHost {
   }
 
   @Override
+  public long getClusterTimeMillis() {
+    return client.getClusterTimeMillis();
+  }
+
+  @Override
   public void reportProgress(SourceProgress progress) {
     if (isReporting) {
       var _ = client.reportSource(stream.id(), stream.getTopic().getSourceName(), progress);

@@ -20,6 +20,8 @@ interface ReaderHost {
 
   CompletableFuture<Barrier> fetchBarrier();
 
+  long getClusterTimeMillis();
+
   void reportProgress(SourceProgress progress);
 
   /** Throws {@link SchemaPendingException} if the call must be repeated. */

@@ -38,6 +38,8 @@ final class TopicReader {
 
   private static final long IDLE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final String COMPACTION_LOSS = "were compacted unread";
+  private static final String TOMBSTONE_LOSS =
+      "were compacted after staying unread for over delete.retention.ms, so a tombstone may be missing";
   private static final Duration FETCH_TIMEOUT = Duration.ofMillis(10);
   private static final long BUSY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
@@ -71,6 +73,9 @@ final class TopicReader {
   private boolean hasUnacknowledgedLoad;
   private long loadEndTime;
   private final boolean isTable;
+  private final TombstoneCheck tombstoneCheck;
+  // Stands in for the send time of a position that has none, as in an initial load.
+  private final long firstReadTime;
   private long tombstoneCount;
   private long otherKeyCount;
 
@@ -80,6 +85,8 @@ final class TopicReader {
     this.prober = prober;
     host = context.host();
     isTable = host.getCurrentStream().isTable();
+    tombstoneCheck = new TombstoneCheck(prober::fetchDeleteRetentionMillis);
+    firstReadTime = TombstoneCheck.computeFirstReadTime(startState, host.getClusterTimeMillis());
     loss = startState.loss();
     hasUnacknowledgedLoad =
         host.hasOpenLoad()
@@ -262,11 +269,8 @@ final class TopicReader {
           // An empty fetch has no leader epoch, without which no reader would notice a truncation.
           continue;
         }
-        if (entry.followsCompactedRecord() && !isTable) {
-          recordLoss(
-              "records from offset %d of Kafka partition %d %s"
-                  .formatted(position.offset(), entry.partition(), COMPACTION_LOSS));
-          gapEndOffsets.merge(entry.partition(), entry.nextOffset(), Math::max);
+        if (entry.followsCompactedRecord() && !tryCheckGap(entry, position, precedingBarrier)) {
+          return false;
         }
         long expiredCount = position.expiredCount();
         if (isInput(entry)) {
@@ -310,6 +314,30 @@ final class TopicReader {
       termination = context.submitCommand(createReset(cursorPositions, e.newOffsets));
     }
     return false;
+  }
+
+  /** Records a loss in the offsets before {@code entry}. Returns false if it cannot tell yet. */
+  private boolean tryCheckGap(
+      TopicCursor.Entry entry, TopicPosition position, ReceivedBarrier precedingBarrier) {
+    long minSendTime =
+        Math.max(
+            Math.max(position.minSendTime(), storedSendTime),
+            precedingBarrier.barrier().clusterMillis());
+    Boolean isLoss =
+        isTable
+            ? tombstoneCheck.mayLackTombstone(
+                minSendTime > 0 ? minSendTime : firstReadTime, host.getClusterTimeMillis())
+            : Boolean.TRUE;
+    if (Boolean.TRUE.equals(isLoss)) {
+      recordLoss(
+          "records from offset %d of Kafka partition %d %s"
+              .formatted(
+                  position.offset(),
+                  entry.partition(),
+                  isTable ? TOMBSTONE_LOSS : COMPACTION_LOSS));
+      gapEndOffsets.merge(entry.partition(), entry.nextOffset(), Math::max);
+    }
+    return isLoss != null;
   }
 
   /**
@@ -478,7 +506,9 @@ final class TopicReader {
     }
     if (loss != null) {
       return loss
-          + (isTable ? "; load the missing rows" : "; backfill the missing events")
+          + (loss.contains(TOMBSTONE_LOSS)
+              ? "; drop the table and apply it again, or delete the rows that the topic lacks"
+              : isTable ? "; load the missing rows" : "; backfill the missing events")
           + ", then run 'freshpipe accept-loss "
           + stream
           + "'"

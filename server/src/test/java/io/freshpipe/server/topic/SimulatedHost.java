@@ -255,6 +255,11 @@ final class SimulatedHost implements ReaderHost {
   }
 
   @Override
+  public long getClusterTimeMillis() {
+    return time.getMillis();
+  }
+
+  @Override
   public boolean hasOpenLoad() {
     return true;
   }

@@ -202,6 +202,11 @@ final class SimulatedKafka implements Brokers {
   }
 
   @Override
+  public CompletableFuture<Long> fetchDeleteRetentionMillis(Node broker) {
+    return answerRequest(broker, () -> Long.MAX_VALUE);
+  }
+
+  @Override
   public CompletableFuture<Map<Integer, Long>> fetchEpochEndOffsets(
       Node broker, Map<Integer, Integer> epochsByPartition) {
     return answerRequest(

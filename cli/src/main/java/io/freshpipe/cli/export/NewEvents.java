@@ -1,0 +1,116 @@
+package io.freshpipe.cli.export;
+
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.record.RecordTimes;
+import io.freshpipe.protocol.scan.EventSelection;
+import io.freshpipe.protocol.scan.RecordFilter;
+import io.freshpipe.protocol.scan.ScanQuery;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+
+/**
+ * Selects the events whose first stored copy lies between two cursors. See
+ * journal/export-cursor.md.
+ */
+record NewEvents(ScanJob job, StreamSchema stream, ExportCursor previous, ExportCursor next) {
+  /** Covers a resend window, and the time that an export takes to fetch its offsets. */
+  private static final long RECENT_MILLIS = 2 * RecordTimes.RESEND_WINDOW_MILLIS;
+
+  private static final String PARTIAL_EVENTS =
+      "events SEMI JOIN (FROM variants WHERE is_partial) USING (row_id)";
+
+  /** Stores the selected events in {@code events}, and returns their FROM clause. */
+  String fetchEvents(EventTable events, EventSelection selection)
+      throws InterruptedException, ExecutionException, SQLException, IOException {
+    RecordFilter recentRecords =
+        RecordFilter.ALL.withLogAppendTimes(previous.time() - RECENT_MILLIS, Long.MAX_VALUE);
+    events.scanKeys(
+        (key, partition) ->
+            new ScanQuery(
+                    ScanQuery.Kind.EVENTS,
+                    key.entityId(),
+                    List.of(),
+                    selection,
+                    List.of(),
+                    previous.getOffset(partition) + 1,
+                    next.getOffset(partition),
+                    0)
+                // A rekey's copies of older events have new offsets.
+                .withFilter(key.addedTime() == 0 ? RecordFilter.ALL : recentRecords));
+    WorkDatabase database = job.getDatabase();
+    String source =
+        new EventCopies(stream).selectDistinctEvents(database, /* alignsResends= */ true);
+    if (stream.keys().size() > 1 && database.countRows(PARTIAL_EVENTS) > 0) {
+      fetchEarlierCopies("equal_times", limitToPartialEvents(selection), RecordFilter.ALL, "hash");
+      fetchEarlierCopies("recent", selection, recentRecords, "NULL");
+      deleteExportedEvents();
+    }
+    return source;
+  }
+
+  private EventSelection limitToPartialEvents(EventSelection selection) throws SQLException {
+    List<String> times =
+        job.getDatabase()
+            .queryStrings(
+                "SELECT unnest([min(time) // 1000, max(time) // 1000 + 1]) * 1000 FROM "
+                    + PARTIAL_EVENTS);
+    return new EventSelection(
+        selection.streamId(), Long.parseLong(times.getFirst()), Long.parseLong(times.getLast()));
+  }
+
+  /** Stores the records that the partial events' keys had at the previous cursor. */
+  private void fetchEarlierCopies(
+      String table, EventSelection selection, RecordFilter filter, String eventHash)
+      throws InterruptedException, ExecutionException, SQLException, IOException {
+    var _ = new EventTable(job, stream, table);
+    for (StreamSchema.KeyBinding key : stream.keys()) {
+      ScanQuery query =
+          new ScanQuery(ScanQuery.Kind.EVENTS, key.entityId(), List.of(), selection, List.of())
+              .withFilter(filter);
+      new KeyedScans(
+              job,
+              "earlier copies by " + key.entity(),
+              new ScanJob.Scan(table, 0, 0, query, _ -> true),
+              previous::getOffset)
+          .submitScans(
+              "SELECT partition_%1$d, field_%2$d::VARCHAR, %3$s FROM %4$s WHERE partition_%1$d IS NOT NULL"
+                  .formatted(key.entityId(), key.fieldIndex(), eventHash, PARTIAL_EVENTS));
+    }
+    job.awaitAllScans();
+  }
+
+  /**
+   * An earlier copy has the event's time, or is a first attempt with equal fields that this copy's
+   * key never stored.
+   */
+  private void deleteExportedEvents() throws SQLException {
+    job.getDatabase()
+        .executeSql(
+            """
+            DELETE FROM variants WHERE row_id IN (
+              WITH earlier AS MATERIALIZED (FROM equal_times UNION ALL FROM recent)
+              SELECT copy.row_id FROM (SELECT *, %1$s AS content FROM %2$s) copy
+              JOIN (SELECT *, %1$s AS content FROM earlier) other ON copy.id = other.id
+              LEFT JOIN earlier own ON own.id = other.id AND own.time = other.time
+                AND own.entity = copy.entity AND own.key = copy.key
+              WHERE (%3$s) AND (copy.time = other.time
+                OR (copy.time // 1000 = other.time // 1000
+                  AND (copy.time %% 1000 = 0 OR other.time %% 1000 = 0))
+                OR (own.id IS NULL AND copy.content = other.content
+                  AND abs(copy.log_time - other.log_time) <= %4$d)))
+            """
+                .formatted(
+                    new EventCopies(stream).formatContentHash(),
+                    PARTIAL_EVENTS,
+                    stream.keys().stream()
+                        .map(
+                            key ->
+                                "(other.entity = %d AND other.key = copy.field_%d::VARCHAR)"
+                                    .formatted(key.entityId(), key.fieldIndex()))
+                        .collect(Collectors.joining(" OR ")),
+                    RecordTimes.RESEND_WINDOW_MILLIS));
+  }
+}
