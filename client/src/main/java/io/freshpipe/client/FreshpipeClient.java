@@ -90,6 +90,7 @@ public final class FreshpipeClient implements AutoCloseable {
     private Duration maxLinger = RoutingConfig.DEFAULT_MAX_LINGER;
     private @Nullable Duration maxBlock;
     private Duration connectTimeout = Duration.ofSeconds(10);
+    private boolean preconnects = true;
 
     private Builder() {}
 
@@ -221,6 +222,12 @@ public final class FreshpipeClient implements AutoCloseable {
       return this;
     }
 
+    /** With false, {@link #connect} leaves each connection to its node's first request. */
+    public Builder preconnect(boolean isEnabled) {
+      preconnects = isEnabled;
+      return this;
+    }
+
     /**
      * Starts a client whose requests wait for the routing table. Blocks only to fetch a bootstrap
      * URL.
@@ -233,7 +240,7 @@ public final class FreshpipeClient implements AutoCloseable {
     }
 
     /**
-     * Starts a client, and blocks until it has the routing table.
+     * Starts a client, and blocks until it has the routing table and its connections.
      *
      * @throws FreshpipeException on a refused handshake, or if no node answers in time
      */
@@ -246,6 +253,10 @@ public final class FreshpipeClient implements AutoCloseable {
                     client.refreshRouting(), client.driver.getHandshakeRefusal()));
         if (outcome instanceof String refusal) {
           throw new FreshpipeException(refusal);
+        }
+        if (preconnects) {
+          client.awaitResult(
+              client.driver.submit(future -> client.core.preconnect(() -> future.complete(true))));
         }
         return client;
       } catch (RuntimeException e) {

@@ -20,6 +20,7 @@ import io.freshpipe.bench.workload.Workload;
 import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.client.ClientMetrics;
 import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.client.ReadOptions;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.io.IOException;
@@ -226,13 +227,12 @@ public final class BenchRun {
     EventEncoder encoder = new EventEncoder(workload, client::newEventBuilder);
     return options.loadInterface() == LoadInterface.HTTP
         ? new HttpDecisionReader(connectHttpClient())
-        : (reads, write) ->
-            write == null
-                ? client.read(reads, DecisionDriver.READ_OPTIONS)
-                : client.decide(
-                    encoder.encodeWrites(List.of(write)).getFirst(),
-                    reads,
-                    DecisionDriver.READ_OPTIONS);
+        : (reads, write, timeout) -> {
+          ReadOptions readOptions = DecisionDriver.READ_OPTIONS.withTimeout(timeout);
+          return write == null
+              ? client.read(reads, readOptions)
+              : client.decide(encoder.encodeWrites(List.of(write)).getFirst(), reads, readOptions);
+        };
   }
 
   /** Adds counts that include the warm-up. Over HTTP, the nodes hedge instead. */
@@ -260,6 +260,9 @@ public final class BenchRun {
             ? "topic"
             : options.loadInterface().name().toLowerCase(Locale.ROOT));
     facts.put("decide", options.decides());
+    if (options.decisionTimeout() != null) {
+      facts.put("decision_timeout_ms", options.decisionTimeout().toMillis());
+    }
     facts.put("node_count", workload.getScale().nodeCount());
     facts.put("partition_count", context.admin().getPartitionCount());
     facts.put("duration_s", options.duration().toMillis() / 1000.0);

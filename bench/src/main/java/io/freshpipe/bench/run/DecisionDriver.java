@@ -16,6 +16,7 @@ import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.NodeAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -146,7 +147,7 @@ final class DecisionDriver {
     context
         .tasks()
         .handleResult(
-            reader.readDecision(reads, write),
+            reader.readDecision(reads, write, computeTimeout(sentNanos - dueNanos)),
             decision -> {
               long receivedNanos = context.clock().getNanos();
               if (writes != null && write != null) {
@@ -159,6 +160,15 @@ final class DecisionDriver {
                   .submitTask(() -> recordDecision(requests, decision, dueNanos, receivedNanos));
               pending.removeRequest();
             });
+  }
+
+  /** A decision that has lost most of its time to the generator is late whatever its timeout. */
+  private Duration computeTimeout(long latenessNanos) {
+    Duration timeout = context.options().decisionTimeout();
+    if (timeout == null) {
+      return READ_OPTIONS.timeout();
+    }
+    return latenessNanos < timeout.toNanos() * 2 / 3 ? timeout.minusNanos(latenessNanos) : timeout;
   }
 
   /** Runs on the thread of the measurements. */

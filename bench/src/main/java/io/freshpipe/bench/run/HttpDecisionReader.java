@@ -24,8 +24,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Reads each decision with one request and no session token, so its consistency is latest. */
 record HttpDecisionReader(HttpConnections connections) implements DecisionReader {
-  // A node refuses a read after 1 s.
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+  // A node refuses a read at its timeout.
+  private static final Duration RESPONSE_MARGIN = Duration.ofSeconds(1);
   private static final int UNKNOWN_PARTITION = -1;
   private static final ObjectReader FEATURE_READER =
       JsonMapper.shared()
@@ -34,9 +34,10 @@ record HttpDecisionReader(HttpConnections connections) implements DecisionReader
 
   @Override
   public CompletableFuture<DecisionContext> readDecision(
-      List<KeyRead> reads, @Nullable TrackedWrite write) {
+      List<KeyRead> reads, @Nullable TrackedWrite write, Duration timeout) {
     return connections
-        .postJson("/v1/context", encodeRequest(reads, write), REQUEST_TIMEOUT)
+        .postJson(
+            "/v1/context", encodeRequest(reads, write, timeout), timeout.plus(RESPONSE_MARGIN))
         .thenApply(
             reply -> {
               List<JsonNode> results = HttpConnections.listResults(reply, reads.size());
@@ -49,10 +50,12 @@ record HttpDecisionReader(HttpConnections connections) implements DecisionReader
             });
   }
 
-  private static byte[] encodeRequest(List<KeyRead> reads, @Nullable TrackedWrite write) {
+  private static byte[] encodeRequest(
+      List<KeyRead> reads, @Nullable TrackedWrite write, Duration timeout) {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     try (JsonGenerator json = JsonMapper.shared().createGenerator(body)) {
       json.writeStartObject().writeStringProperty("on_stale", "mark");
+      json.writeNumberProperty("timeout_ms", Math.max(1, timeout.toMillis()));
       json.writePOJOProperty(
           "reads",
           reads.stream()

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param zone the zone of the Java clients, if any
  * @param decides whether each decision writes an event of the first stream
+ * @param decisionTimeout the time from when a decision is due to the end of its call, or null for
+ *     the client's default timeout
  * @param topics where Kafka producers send, or null for the nodes' Kafka ports
  * @param runId the name that the generators of one run share
  * @param generator this process among them
@@ -31,6 +33,7 @@ public record RunOptions(
     @Nullable String zone,
     LoadInterface loadInterface,
     boolean decides,
+    @Nullable Duration decisionTimeout,
     @Nullable TopicOptions topics,
     String runId,
     Generator generator,
@@ -46,6 +49,15 @@ public record RunOptions(
     Burst burst,
     List<Fault> faults,
     @Nullable Path timelineFile) {
+  public RunOptions {
+    if (decisionTimeout != null && (decisionTimeout.isZero() || decisionTimeout.toMinutes() > 0)) {
+      throw new IllegalArgumentException(
+          "--decision-timeout must be positive and under 1m, but is "
+              + decisionTimeout.toMillis()
+              + "ms");
+    }
+  }
+
   /**
    * Returns whether a {@code latest} read has every acknowledged event. With topics, only its bound
    * says which it has.

@@ -48,6 +48,7 @@ public final class ClientOptions {
           FreshpipeClient.builder()
               .credentials(api.getCredentials())
               .bootstrap(api.getClientAddresses())
+              .preconnect(false)
               .connect();
       try {
         // Only a client's first table can lack a command that has succeeded.

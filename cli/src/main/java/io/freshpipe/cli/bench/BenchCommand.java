@@ -163,6 +163,14 @@ public final class BenchCommand implements Callable<Integer> {
   boolean decides;
 
   @Option(
+      names = "--decision-timeout",
+      paramLabel = "TIME",
+      converter = BenchConverters.DurationConverter.class,
+      description =
+          "Ends each decision's call this long after it was due. Default: 1s after the call.")
+  @Nullable Duration decisionTimeout;
+
+  @Option(
       names = "--topics",
       paramLabel = "CLUSTER=SERVERS",
       description =
@@ -401,6 +409,7 @@ public final class BenchCommand implements Callable<Integer> {
               zone,
               topics == null ? loadInterface : LoadInterface.KAFKA,
               decides,
+              decisionTimeout,
               topics == null ? null : TopicOptions.parse(topics),
               id,
               generator,

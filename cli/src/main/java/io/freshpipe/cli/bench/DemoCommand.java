@@ -71,6 +71,7 @@ public final class DemoCommand implements Callable<Integer> {
               LoadInterface.JAVA,
               /* decides= */ true,
               null,
+              null,
               "",
               Generator.SINGLE,
               WARM_UP,

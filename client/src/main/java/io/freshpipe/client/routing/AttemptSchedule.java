@@ -7,6 +7,7 @@ import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import io.freshpipe.client.KeyRead;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * When and where a {@link PendingRead} makes its attempts. A round tries each replica once: the
@@ -116,7 +117,9 @@ final class AttemptSchedule {
       return List.of();
     }
     int partition = read.getPartition();
-    List<Integer> untriedIds = listUntriedReplicas();
+    PositionRead position = read.findPendingPosition();
+    List<Integer> untriedIds =
+        position == null ? listUntriedReplicas() : position.preferOtherNodes(listUntriedReplicas());
     List<Integer> candidates =
         isSent() && (wasShed || expectsResponse(now))
             ? selector.selectHedgeTargets(untriedIds, partition, now - firstAttemptAt, now)
@@ -126,8 +129,9 @@ final class AttemptSchedule {
       triedNodes.clear();
       backoff = Math.min(MAX_BACKOFF_NANOS, Math.max(MIN_BACKOFF_NANOS, backoff * 2));
       nextAttemptAt = now + backoff;
-    } else if (!isSent() && read.isBesidePosition() && !tryAcquireAttempt(candidates, now)) {
-      nextAttemptAt = now + MAX_BACKOFF_NANOS;
+    } else if (!isSent() && position != null && !tryAcquireAttempt(candidates, now)) {
+      nextAttemptAt =
+          now < position.getUrgentAt() ? position.getUrgentAt() : now + MAX_BACKOFF_NANOS;
       return List.of();
     } else if (isSent() && !tryAcquireAttempt(candidates, now)) {
       nextAttemptAt = now < getOverdueAt() ? getOverdueAt() : now + recordOverdueAttempts(now);
@@ -196,7 +200,8 @@ final class AttemptSchedule {
   private double computeShare(List<Integer> candidates, long now) {
     boolean isSaturated = selector.areAllSaturated(candidates, now);
     if (!isSent()) {
-      return isSaturated ? AttemptBudget.RETRY_SHARE : AttemptBudget.UNLIMITED_SHARE;
+      return Objects.requireNonNull(read.findPendingPosition())
+          .computeLatestReadShare(isSaturated, now);
     }
     boolean isHedge = expectsResponse(now);
     if (!isHedge

@@ -398,6 +398,9 @@ final class Decision {
         }
       }
       deadline = write == null ? deadline : write.updateDeadline(deadline, now);
+      if (write != null && now >= deadline) {
+        restoreUnacknowledgedAnswers(write, now);
+      }
       deliveryTime =
           updateDeliveryOrder(
               isStarted && unsettledReads.isEmpty() && (write == null || write.isSettled()), now);
@@ -432,6 +435,17 @@ final class Decision {
       nextAdvanceAt = Math.min(nextAdvanceAt, read.getNextAttemptAt());
     }
     advanceTimer.scheduleNoLaterThan(nextAdvanceAt);
+  }
+
+  /** A caller gains more from a fresh answer than from an acknowledgment with no answer. */
+  private void restoreUnacknowledgedAnswers(DecisionWrite event, long now) {
+    for (PendingRead read : pendingReads.values()) {
+      if (read.tryRestoreUnacknowledgedAnswer(now)) {
+        event.withdrawAcknowledgment();
+      }
+      // The restored answer raises the minimum offset of its key's later reads.
+      read.checkSettled(now);
+    }
   }
 
   /** Returns when the results are delivered, unless they or other calls change before. */

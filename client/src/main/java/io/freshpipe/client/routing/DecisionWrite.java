@@ -33,6 +33,9 @@ final class DecisionWrite implements RecordListener, KeyListener {
    */
   private static final long MAX_ANSWER_WAIT_NANOS = Limits.STALENESS_BUDGET.toNanos() / 8 * 7;
 
+  /** A {@code latest} read takes two round trips, and may need a hedge. */
+  private static final long LATEST_READ_NANOS = 50 * Scheduler.MILLISECOND;
+
   private record EntityRead(String entity, PositionRead read) {}
 
   private final CoreContext context;
@@ -50,6 +53,7 @@ final class DecisionWrite implements RecordListener, KeyListener {
   private long encodedVersion;
   private long recordsChangedAt = Scheduler.DISTANT_PAST;
   private boolean isOverdue;
+  private boolean isAcknowledgmentWithdrawn;
   private long deadline = Long.MAX_VALUE;
   private List<KeyRecord> records = List.of();
   private Runnable changeListener = () -> {};
@@ -82,7 +86,9 @@ final class DecisionWrite implements RecordListener, KeyListener {
      * Returns whether the key has acknowledged the event, and a {@code latest} read predates that.
      */
     boolean mayBeMissingFrom(Answer answer) {
-      return isAcknowledgedAbove(answer) && answer.sentAt() <= acknowledgedAt;
+      return !isAcknowledgmentWithdrawn
+          && isAcknowledgedAbove(answer)
+          && answer.sentAt() <= acknowledgedAt;
     }
 
     boolean isAcknowledgedAbove(Answer answer) {
@@ -358,7 +364,7 @@ final class DecisionWrite implements RecordListener, KeyListener {
     positionReads.forEach(each -> each.read().endAttempts());
   }
 
-  /** Returns when the decision ends. The last quarter of its time is for {@code latest} reads. */
+  /** Returns when the decision ends. */
   long updateDeadline(long callDeadline, long now) {
     deadline = Math.min(deadline, callDeadline);
     for (EntityRead each : positionReads) {
@@ -368,9 +374,34 @@ final class DecisionWrite implements RecordListener, KeyListener {
       }
     }
     if (operation != null && !isOverdue) {
-      overdueTimer.scheduleNoLaterThan(deadline - (deadline - sentAt) / 4);
+      overdueTimer.scheduleNoLaterThan(computeOverdueAt());
     }
     return deadline;
+  }
+
+  /**
+   * The last quarter of the time is for {@code latest} reads. Of a short timeout they get up to
+   * half, unless most acknowledgments take nearly that long.
+   */
+  private long computeOverdueAt() {
+    long earliestAt = deadline - Math.min(LATEST_READ_NANOS, (deadline - sentAt) / 2);
+    long unusualAt = sentAt + 2 * router.getAcknowledgmentTimes().getMedian();
+    return Math.min(computeUrgentAt(), Math.max(earliestAt, unusualAt));
+  }
+
+  private long computeUrgentAt() {
+    return deadline - (deadline - sentAt) / 4;
+  }
+
+  /** Reports {@code UNKNOWN}, as if the acknowledgment had arrived after the deadline. */
+  void withdrawAcknowledgment() {
+    isAcknowledgmentWithdrawn = true;
+    if (result != null && result.isAcknowledged()) {
+      result =
+          WriteResult.createFailure(
+              WriteStatus.UNKNOWN,
+              "the acknowledgment came too late for an answer that follows it");
+    }
   }
 
   /** See {@link WriteRouter#findStallStart}. */
@@ -437,11 +468,13 @@ final class DecisionWrite implements RecordListener, KeyListener {
 
   @Override
   public void onAcknowledged(String entity, long offset, boolean isOwnCopy) {
-    Objects.requireNonNull(times).recordAcknowledgment(context.scheduler().getNow());
+    long now = context.scheduler().getNow();
+    Objects.requireNonNull(times).recordAcknowledgment(now);
+    router.getAcknowledgmentTimes().addSample(now - sentAt);
     for (EventRecord record : readRecords) {
       if (record.initialRecord.entity().equals(entity)) {
         record.acknowledgedOffset = offset;
-        record.acknowledgedAt = context.scheduler().getNow();
+        record.acknowledgedAt = now;
       }
     }
     forEachRead(
@@ -456,7 +489,7 @@ final class DecisionWrite implements RecordListener, KeyListener {
 
   private void markReadsOverdue() {
     isOverdue = true;
-    positionReads.forEach(each -> each.read().markOverdue());
+    positionReads.forEach(each -> each.read().markOverdue(computeUrgentAt()));
     changeListener.run();
   }
 

@@ -77,6 +77,8 @@ final class PendingRead {
   private int partitionCount;
   private int partition;
   private @Nullable Answer bestAnswer;
+  // A latest answer that the event's acknowledgment has made obsolete.
+  private @Nullable Answer unacknowledgedAnswer;
   private boolean isLatest;
   private DecisionWrite.@Nullable EventRecord eventRecord;
   private @Nullable PositionRead positionRead;
@@ -201,11 +203,17 @@ final class PendingRead {
   }
 
   int getAnswerBytes() {
-    int byteCount = bestAnswer == null ? 0 : bestAnswer.context().features().length;
+    int byteCount = countBytes(bestAnswer);
     for (ReadAttempt attempt : attempts.getPendingAttempts()) {
       byteCount = Math.max(byteCount, attempt.getAnswerBytes());
     }
-    return byteCount + (positionRead == null ? 0 : positionRead.getAnswerBytes());
+    return byteCount
+        + countBytes(unacknowledgedAnswer)
+        + (positionRead == null ? 0 : positionRead.getAnswerBytes());
+  }
+
+  private static int countBytes(@Nullable Answer answer) {
+    return answer == null ? 0 : answer.context().features().length;
   }
 
   boolean isSent() {
@@ -299,6 +307,7 @@ final class PendingRead {
     }
     if (bestAnswer != null && eventRecord != null && eventRecord.mayBeMissingFrom(bestAnswer)) {
       errorsByNode.put(bestAnswer.nodeId(), "it answered before the event was acknowledged");
+      unacknowledgedAnswer = bestAnswer;
       bestAnswer = null;
       restartRound(now);
     }
@@ -327,9 +336,25 @@ final class PendingRead {
     return bestAnswer != null && isFresh(bestAnswer, now);
   }
 
-  /** Returns whether this read's own attempt would be a hedge of its position. */
-  boolean isBesidePosition() {
-    return positionRead != null && !positionRead.hasEnded();
+  /** Returns the position of which this read's own attempt would be a hedge, or null. */
+  @Nullable PositionRead findPendingPosition() {
+    return positionRead == null || positionRead.hasEnded() ? null : positionRead;
+  }
+
+  /**
+   * Takes the answer from before the event's acknowledgment if the read has no later one, and
+   * returns whether it did. The write must then count as unacknowledged.
+   */
+  boolean tryRestoreUnacknowledgedAnswer(long now) {
+    Answer answer = unacknowledgedAnswer;
+    if (answer == null
+        || selectAnswer(now) != null
+        || !isFresh(answer, now)
+        || answer.context().offset() < getMinOffset()) {
+      return false;
+    }
+    bestAnswer = answer;
+    return true;
   }
 
   /** Settles for the present answer if it is fresh, or if a repeat {@code isFutile}. */
@@ -468,6 +493,13 @@ final class PendingRead {
         floor.recordDeliveryAfterSplit(computePartition(count), result.offset());
       }
     }
+    if (hasFeatures
+        && !isBeforeWrite
+        && findPendingPosition() != null
+        && bestAnswer != null
+        && !context.pool().getEndpoint(bestAnswer.nodeId()).isSaturated(now)) {
+      context.attemptBudget().recordWin(/* showsSpareCapacity= */ true);
+    }
     if (decisionRecord != null) {
       session.recordFirstSend(decisionRecord, firstSendOffset, now);
     }
@@ -558,6 +590,7 @@ final class PendingRead {
       positionRead.cancel();
     }
     hasEnded = true;
+    unacknowledgedAnswer = null;
     for (ReadAttempt attempt : attempts.getPendingAttempts()) {
       if (attempt.hasUnverifiedAnswer()) {
         selector.recordResponse(attempt.getNodeId());
@@ -777,13 +810,14 @@ final class PendingRead {
       return;
     }
     // A higher offset covers all that the read's own answer did. Without one, only a request that
-    // was sent no earlier shows the active version, and none shows the latest writes.
+    // was sent no earlier shows the active version, and only a position the latest writes.
     boolean isUsable =
         bestAnswer == null
-            ? !isLatest
-                && isSent()
-                && other.sentAt() >= attempts.getFirstAttemptAt()
-                && other.view().entityId() == entityId
+            ? (positionRead != null && positionRead.isCoveredBy(other))
+                || (!isLatest
+                    && isSent()
+                    && other.sentAt() >= attempts.getFirstAttemptAt()
+                    && other.view().entityId() == entityId)
             : bestAnswer.context().offset() < getMinOffset()
                 && other.view().id() == bestAnswer.view().id();
     if (isUsable) {

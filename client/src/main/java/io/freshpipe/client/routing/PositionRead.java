@@ -40,7 +40,9 @@ final class PositionRead {
   private @Nullable String shedError;
   private int hedgeCount;
   private boolean hasEnded;
+  private boolean isAppended;
   private boolean isOverdue;
+  private long urgentAt = Scheduler.DISTANT_PAST;
 
   PositionRead(
       CoreContext context,
@@ -75,9 +77,47 @@ final class PositionRead {
     return hasEnded;
   }
 
-  /** A {@code latest} read costs more than the position that a node has shed. */
+  /**
+   * A {@code latest} read costs more than a shed position, which any replica can serve once the
+   * write is acknowledged.
+   */
   boolean needsLatestRead(long now) {
-    return (hasEnded || isOverdue) && !hasFreshAnswer(now) && shedError == null;
+    return (hasEnded || isOverdue)
+        && !hasFreshAnswer(now)
+        && (shedError == null || (!hasEnded && acknowledgedOffset == NO_OFFSET));
+  }
+
+  /** Returns the {@code candidates} that are not already late with the position, or else all. */
+  List<Integer> preferOtherNodes(List<Integer> candidates) {
+    List<Integer> others = new ArrayList<>(candidates);
+    others.removeAll(pendingAttempts.keySet());
+    others.removeAll(excludedNodes);
+    return others.isEmpty() || hasEnded ? candidates : others;
+  }
+
+  /** Returns the share of the budget for a {@code latest} read beside the attempts. */
+  double computeLatestReadShare(boolean areCandidatesSaturated, long now) {
+    if (areCandidatesSaturated) {
+      return shedError == null && now >= urgentAt ? AttemptBudget.RETRY_SHARE : 0;
+    }
+    return now >= urgentAt ? AttemptBudget.UNLIMITED_SHARE : AttemptBudget.OVERDUE_SHARE;
+  }
+
+  long getUrgentAt() {
+    return urgentAt;
+  }
+
+  /**
+   * Returns whether {@code other} is a {@code latest} answer for the call. A record that the call
+   * appended follows every write that was acknowledged before it.
+   */
+  boolean isCoveredBy(Answer other) {
+    Answer position = findAnswer();
+    return isAppended
+        && position != null
+        && other.context().offset() >= acknowledgedOffset
+        && other.view().id() == position.view().id()
+        && other.context().metadataVersion() >= position.context().metadataVersion();
   }
 
   /** Returns why an overloaded node did not serve the position, or null. */
@@ -85,9 +125,13 @@ final class PositionRead {
     return shedError;
   }
 
-  /** Starts the {@code latest} read beside the attempts, so that it can end before the deadline. */
-  void markOverdue() {
+  /**
+   * Starts the {@code latest} read beside the attempts, so that it can end before the deadline.
+   * Until {@code newUrgentAt}, the budget may defer it.
+   */
+  void markOverdue(long newUrgentAt) {
     isOverdue = true;
+    urgentAt = newUrgentAt;
   }
 
   void sendWithWrite(int nodeId) {
@@ -97,6 +141,7 @@ final class PositionRead {
   }
 
   void onAppended() {
+    isAppended = true;
     read.onAppended();
   }
 

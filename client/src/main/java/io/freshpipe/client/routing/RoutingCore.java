@@ -448,6 +448,12 @@ public final class RoutingCore {
     return new SourceReporter(this, scheduler, stream, source, tracker);
   }
 
+  /** Runs a {@link Preconnection}, after the first table has arrived. */
+  public void preconnect(Runnable callback) {
+    checkOpen();
+    Preconnection.start(context, callback);
+  }
+
   /** Fetches a table that is at least as new as the queried nodes' tables were at this call. */
   public void refreshRouting(
       Duration timeout, Consumer<RoutingTable> onSuccess, Consumer<String> onFailure) {

@@ -45,6 +45,7 @@ final class WriteRouter {
   private final Deque<QueuedOperation> queuedOperations = new ArrayDeque<>();
   private final Map<Integer, List<PartitionWriter>> writersByPartition = new HashMap<>();
   private final NodeQueues nodeQueues;
+  private final RoundTrips acknowledgmentTimes = new RoundTrips(0);
   private final LookupGate lookupGate;
   private final LateDecisionOrder lateDecisionOrder;
   private final ShedRecords shedRecords;
@@ -282,6 +283,11 @@ final class WriteRouter {
 
   LookupGate getLookupGate() {
     return lookupGate;
+  }
+
+  /** Returns the times from the sends of decisions' records to their acknowledgments. */
+  RoundTrips getAcknowledgmentTimes() {
+    return acknowledgmentTimes;
   }
 
   NodeQueues getNodeQueues() {

@@ -143,6 +143,10 @@ final class FakeCluster implements ClientTransport {
     return nodes.get(nodeId - 1);
   }
 
+  List<Integer> listConnectedNodeIds() {
+    return connections.values().stream().map(node -> node.id).toList();
+  }
+
   void killNode(int nodeId) {
     getNode(nodeId).isKilled = true;
     new LinkedHashMap<>(connections)

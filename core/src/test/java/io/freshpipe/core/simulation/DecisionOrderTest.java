@@ -95,9 +95,10 @@ class DecisionOrderTest {
     assertThat(deliveredDecisions).allMatch(decision -> decision.getStatus() == ReadStatus.FRESH);
     assertThat(listResults()).map(ReadResult::offset).isSorted();
     assertThat(listResults()).map(ReadResult::beforeWrite).containsExactly(true, false);
+    // The later position has the stalled payment, so it serves as that one's latest read.
     assertThat(listResults())
         .map(result -> result.features().getValue("count"))
-        .containsExactly(1L, 2L);
+        .containsExactly(1L, 1L);
     assertThat(deliveredDecisions.getFirst().write().isAcknowledged()).isTrue();
     assertThat(deliveredDecisions.getFirst().waitedMillis()).isLessThan(100);
   }

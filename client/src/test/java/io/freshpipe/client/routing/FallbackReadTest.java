@@ -1,0 +1,71 @@
+package io.freshpipe.client.routing;
+
+import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.Fixtures;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadOptions;
+import io.freshpipe.client.ReadStatus;
+import io.freshpipe.client.WriteStatus;
+import io.freshpipe.protocol.message.Request;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+/** The {@code latest} read of a decision with a timeout of 90 ms, whose leader is node 1. */
+class FallbackReadTest {
+  private final FakeCluster cluster = new FakeCluster();
+
+  @Test
+  void followerGetsHalfOfTheTimeout() {
+    cluster.nodes.forEach(node -> node.delay = 35 * MILLISECOND);
+    cluster.getNode(1).isPaused = true;
+
+    DecisionContext decision = decide();
+
+    assertThat(decision.getStatus()).isEqualTo(ReadStatus.FRESH);
+    assertThat(decision.write().status()).isEqualTo(WriteStatus.UNKNOWN);
+    assertThat(decision.trace().firstAcknowledgmentNanos()).isEqualTo(90 * MILLISECOND);
+  }
+
+  @Test
+  void slowLeaderGetsNoLatestRead() {
+    cluster.getNode(1).delay = 200 * MILLISECOND;
+
+    assertThat(decide().getStatus()).isEqualTo(ReadStatus.FRESH);
+    assertThat(cluster.getNode(1).reads).noneMatch(Request.Read::latest);
+  }
+
+  @Test
+  void acknowledgmentJustBeforeTheDeadlineDoesNotCostTheAnswer() {
+    cluster.shedsPositions = true;
+    cluster.nodes.forEach(node -> node.offset = 0);
+    cluster.nodes.forEach(node -> node.delay = 10 * MILLISECOND);
+    cluster.getNode(1).delay = 85 * MILLISECOND;
+
+    DecisionContext decision = decide();
+
+    assertThat(decision.getStatus()).isEqualTo(ReadStatus.FRESH);
+    assertThat(decision.results().get(0).beforeWrite()).isFalse();
+    // An acknowledged write would promise that the answer has the event.
+    assertThat(decision.write().status()).isEqualTo(WriteStatus.UNKNOWN);
+  }
+
+  private DecisionContext decide() {
+    EncodedEvent event =
+        cluster
+            .core
+            .getEncoder()
+            .encode("payments", Fixtures.createEvent("e1"), OptionalLong.empty());
+    ReadOptions options = ReadOptions.DEFAULT.withTimeout(Duration.ofMillis(90));
+    return cluster.awaitResult(
+        91,
+        callback ->
+            cluster.core.decide(
+                event, false, List.of(KeyRead.ofEvent("cards")), options, callback));
+  }
+}
