@@ -1,5 +1,6 @@
 package io.freshpipe.cli.api;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.cli.Main;
@@ -10,6 +11,7 @@ import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.server.disk.DirectoryStore;
 import java.io.File;
 import java.io.IOException;
@@ -23,6 +25,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,6 +98,49 @@ class ErasureIntegrationTest {
       Path laterOutput = directory.resolve("later.jsonl");
       cluster.runSuccessfully("export", "payments", "--output", laterOutput.toString());
       assertThat(laterOutput).content().containsOnlyOnce(CARD);
+    }
+  }
+
+  @Test
+  void erasesTheKeysOfAFileAndOfConcurrentRequests() throws Exception {
+    Path store = directory.resolve("store");
+    try (ClusterFixture cluster =
+            new ClusterFixture(
+                directory.resolve("cluster"), "object_store: {url: 'file://" + store + "'}\n");
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      cluster.startCluster();
+      List<String> cards = List.of("c0", "c1000", "r1", "r39", "kept");
+      for (String card : cards) {
+        cluster.writePayments(ClusterFixture.createPayment(card, System.currentTimeMillis(), card));
+      }
+      String invalidFile = cluster.writeFile("invalid.txt", "kept\n\n" + "x".repeat(5000));
+      assertThat(cluster.runCommand("erase", "card", "--keys-file", invalidFile).errors())
+          .contains("line 3: the key has 5000 bytes");
+      String file =
+          cluster.writeFile(
+              "keys.txt",
+              IntStream.rangeClosed(0, 1000).mapToObj(i -> "c" + i).collect(joining("\r\n")));
+      assertThat(cluster.runSuccessfully("erase", "card", "--keys-file", file).output())
+          .contains("1001 keys are erased");
+
+      List<Future<Integer>> statuses = new ArrayList<>();
+      for (int index = 0; index < 40; index++) {
+        String keys = index % 20 == 10 ? "\"kept\", \"\"" : "\"r" + index + "\"";
+        String body = "{\"entity\": \"card\", \"keys\": [" + keys + "]}";
+        statuses.add(
+            executor.submit(() -> cluster.callRoute(1, "POST", "/v1/erasures", body).status()));
+      }
+      for (int index = 0; index < statuses.size(); index++) {
+        assertThat(statuses.get(index).get()).isEqualTo(index % 20 == 10 ? 400 : 200);
+      }
+
+      for (String card : cards) {
+        assertThat(cluster.readFeatures(card).path("count_1d").asInt())
+            .as(card)
+            .isEqualTo(card.equals("kept") ? 1 : 0);
+      }
+      assertThat(StoredErasures.listUnknownKeys(new DirectoryStore(store), Erasures.NONE))
+          .hasSize(1001 + 38);
     }
   }
 

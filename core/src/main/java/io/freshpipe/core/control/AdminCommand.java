@@ -3,6 +3,7 @@ package io.freshpipe.core.control;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.freshpipe.core.topic.TopicKey;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** An operator's change to the cluster metadata. Any node accepts one. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
@@ -74,14 +75,29 @@ public sealed interface AdminCommand {
   record DropTable(String table) implements AdminCommand {}
 
   /**
-   * Erases a key. Only the outcome is stored, which does not have the key.
+   * Erases keys, all or none. Only the outcome is stored, which has no key.
    *
    * @param isUrgent whether its batch starts without delay
    * @param secret a random number, used if the catalog has no secret
-   * @param surrogate a random number
+   * @param surrogate a random number, which also seeds the surrogates of {@code furtherKeys}
+   * @param furtherKeys empty below feature level 5, whose metadata leader may ignore them
    */
-  record Erase(String entity, String key, boolean isUrgent, long secret, long surrogate)
+  record Erase(
+      String entity,
+      String key,
+      boolean isUrgent,
+      long secret,
+      long surrogate,
+      List<String> furtherKeys)
       implements AdminCommand {
+    public Erase(String entity, String key, boolean isUrgent, long secret, long surrogate) {
+      this(entity, key, isUrgent, secret, surrogate, List.of());
+    }
+
+    List<String> listKeys() {
+      return Stream.concat(Stream.of(key), furtherKeys.stream()).toList();
+    }
+
     @Override
     public String toString() {
       return "Erase[entity=" + entity + "]";

@@ -11,14 +11,17 @@ import io.freshpipe.protocol.catalog.FoldedKey;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
-/** Adds an {@link Erasure} to the catalog. */
+/** Adds an {@link Erasure} to the catalog for each key of a command. */
 public final class ErasureCommand {
 
   private static final int MAX_ERASURE_COUNT = 400_000;
@@ -30,43 +33,46 @@ public final class ErasureCommand {
   static CommandEffect computeEffect(
       AdminCommand.Erase command, ClusterMetadata metadata, long timeMillis) {
     Catalog catalog = metadata.catalog();
-    byte[] key;
+    List<byte[]> keys;
     try {
-      key =
+      keys =
           command.entity().equals(AcceptedLosses.ENTITY)
-              ? encodeObjectKey(command.key())
-              : encodeKey(command, catalog, timeMillis);
+              ? command.listKeys().stream().map(ErasureCommand::encodeObjectKey).toList()
+              : encodeKeys(command, catalog, timeMillis);
     } catch (IllegalArgumentException e) {
       return CommandEffect.changeNothing(
           AdminResult.Status.BAD_REQUEST, String.valueOf(e.getMessage()));
     }
     Erasures erasures = catalog.getErasures();
-    if (erasures.entries().size() >= MAX_ERASURE_COUNT) {
+    if (erasures.entries().size() + keys.size() > MAX_ERASURE_COUNT) {
       return CommandEffect.changeNothing(
           AdminResult.Status.CONFLICT,
-          "the cluster has reached its limit of "
+          "the cluster would exceed its limit of "
               + MAX_ERASURE_COUNT
               + " erasures within the longest retention, so nothing is erased; the oldest is from "
               + Instant.ofEpochMilli(
-                  erasures.entries().stream().mapToLong(Erasure::id).min().orElseThrow())
+                  erasures.entries().stream().mapToLong(Erasure::id).min().orElse(timeMillis))
               + ", and leaves up to 2 days after every stream's retention has passed that time");
     }
     long secret = erasures.secrets().isEmpty() ? command.secret() : erasures.secrets().getFirst();
-    long keyHash = Erasure.hashKey(secret, key, 0, key.length);
-
-    FoldedKey foldedKey = FoldedKey.hashKey(secret, new String(key, StandardCharsets.UTF_8));
-    Erasure erasure =
-        new Erasure(
-            0,
-            command.entity(),
-            secret,
-            keyHash,
-            key.length,
-            timeMillis + Erasure.TIME_MARGIN_MILLIS,
-            command.surrogate(),
-            Erasure.hashFingerprint(secret, Fingerprints.hashText(key)),
-            foldedKey.hash() != keyHash ? foldedKey : null);
-    erasures = erasures.addErasures(List.of(erasure), 0);
+    List<Erasure> added = new ArrayList<>();
+    SplittableRandom surrogates = new SplittableRandom(command.surrogate());
+    for (byte[] key : keys) {
+      long keyHash = Erasure.hashKey(secret, key, 0, key.length);
+      FoldedKey foldedKey = FoldedKey.hashKey(secret, new String(key, StandardCharsets.UTF_8));
+      added.add(
+          new Erasure(
+              0,
+              command.entity(),
+              secret,
+              keyHash,
+              key.length,
+              timeMillis + Erasure.TIME_MARGIN_MILLIS,
+              added.isEmpty() ? command.surrogate() : surrogates.nextLong(),
+              Erasure.hashFingerprint(secret, Fingerprints.hashText(key)),
+              foldedKey.hash() != keyHash ? foldedKey : null));
+    }
+    erasures = erasures.addErasures(added, 0);
     if (command.isUrgent()) {
       erasures = erasures.withProgress(erasures.progress().withUrgentId(erasures.lastId()));
     }
@@ -82,7 +88,8 @@ public final class ErasureCommand {
   }
 
   /** The metadata stores each error message, so none quotes an argument, which may be the key. */
-  private static byte[] encodeKey(AdminCommand.Erase command, Catalog catalog, long timeMillis) {
+  private static List<byte[]> encodeKeys(
+      AdminCommand.Erase command, Catalog catalog, long timeMillis) {
     Map<String, Set<FieldType>> typesByEntity = new TreeMap<>();
     for (StreamSchema stream : catalog.streams()) {
       stream
@@ -98,12 +105,27 @@ public final class ErasureCommand {
       throw new IllegalArgumentException(
           "unknown entity; the entities are " + typesByEntity.keySet());
     }
-    if (types.containsAll(Set.of(FieldType.STRING, FieldType.LONG))) {
-      checkSpelling(command, catalog.getErasures(), timeMillis);
+    List<String> keys = command.listKeys();
+    Set<String> keySet = new HashSet<>(keys);
+    List<byte[]> encodedKeys = new ArrayList<>();
+    for (String key : keys) {
+      try {
+        if (types.containsAll(Set.of(FieldType.STRING, FieldType.LONG))) {
+          checkSpelling(command.entity(), key, keySet, catalog.getErasures(), timeMillis);
+        }
+        encodedKeys.add(encodeKey(types.contains(FieldType.STRING) ? key : formatLongKey(key)));
+      } catch (IllegalArgumentException e) {
+        throw keys.size() == 1
+            ? e
+            : new IllegalArgumentException(
+                "keys[" + encodedKeys.size() + "]: " + e.getMessage(), e);
+      }
     }
-    byte[] key =
-        (types.contains(FieldType.STRING) ? command.key() : formatLongKey(command.key()))
-            .getBytes(StandardCharsets.UTF_8);
+    return encodedKeys;
+  }
+
+  private static byte[] encodeKey(String text) {
+    byte[] key = text.getBytes(StandardCharsets.UTF_8);
     if (key.length == 0 || key.length > MAX_KEY_BYTES) {
       throw new IllegalArgumentException(
           "the key has " + key.length + " bytes; expected 1 to " + MAX_KEY_BYTES);
@@ -116,16 +138,16 @@ public final class ErasureCommand {
    * key. Only the operator can decide to erase that too.
    */
   private static void checkSpelling(
-      AdminCommand.Erase command, Erasures erasures, long timeMillis) {
-    String canonicalKey = LongKeys.findCanonicalKey(command.key());
-    if (canonicalKey == null || canonicalKey.equals(command.key())) {
+      String entity, String spelling, Set<String> commandKeys, Erasures erasures, long timeMillis) {
+    String canonicalKey = LongKeys.findCanonicalKey(spelling);
+    if (canonicalKey == null || commandKeys.contains(canonicalKey)) {
       return;
     }
     byte[] key = canonicalKey.getBytes(StandardCharsets.UTF_8);
     if (erasures.findErasures(key, 0, key.length).stream()
         .noneMatch(
             erasure ->
-                erasure.entity().equals(command.entity())
+                erasure.entity().equals(entity)
                     && timeMillis - erasure.timeMillis() <= CANONICAL_KEY_WINDOW_MILLIS)) {
       throw new IllegalArgumentException(
           "the key is ambiguous: the entity's string fields store it as it is, and its long fields as the plain integer, which is another key; erase the plain integer first, and then this key within 10 minutes");
@@ -133,13 +155,31 @@ public final class ErasureCommand {
   }
 
   /**
-   * Returns the key of the committed {@code command}, as the records of {@code erasure} have it.
+   * Returns the erasures of the committed {@code command} in the order of its keys, or none if
+   * {@code catalog} lacks them. They have consecutive ids.
    */
-  public static String findStoredKey(AdminCommand.Erase command, Erasure erasure) {
-    byte[] key = command.key().getBytes(StandardCharsets.UTF_8);
-    return Erasure.hashKey(erasure.secret(), key, 0, key.length) == erasure.keyHash()
-        ? command.key()
-        : formatLongKey(command.key());
+  public static List<Erasure> findErasures(AdminCommand.Erase command, Catalog catalog) {
+    List<Erasure> entries = catalog.getErasures().entries();
+    long firstId =
+        entries.stream()
+            .filter(erasure -> erasure.surrogate() == command.surrogate())
+            .mapToLong(Erasure::id)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return entries.stream()
+        .filter(
+            erasure ->
+                erasure.id() >= firstId && erasure.id() - firstId <= command.furtherKeys().size())
+        .sorted(Comparator.comparingLong(Erasure::id))
+        .toList();
+  }
+
+  /** Returns the requested {@code key} as the records of its {@code erasure} have it. */
+  public static String findStoredKey(String key, Erasure erasure) {
+    byte[] bytes = key.getBytes(StandardCharsets.UTF_8);
+    return Erasure.hashKey(erasure.secret(), bytes, 0, bytes.length) == erasure.keyHash()
+        ? key
+        : formatLongKey(key);
   }
 
   private static String formatLongKey(String key) {

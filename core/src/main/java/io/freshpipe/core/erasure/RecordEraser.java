@@ -12,6 +12,7 @@ import io.freshpipe.protocol.rejected.RejectedFormat;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -118,8 +119,7 @@ public record RecordEraser(Catalog catalog, long maxId, long batchId) {
       if (binding.computeMinBatchId() > batchId) {
         continue;
       }
-      boolean isRecordKey =
-          recordBinding != null && binding.fieldIndex() == recordBinding.fieldIndex();
+      boolean isRecordKey = hasSameField(binding, recordBinding);
       ByteBuffer value = isRecordKey ? key : findKeyField(stream, binding.fieldIndex(), record);
       Erasure erasure =
           value == null
@@ -166,10 +166,7 @@ public record RecordEraser(Catalog catalog, long maxId, long batchId) {
 
     ByteBuffer key = maxId == 0 ? null : findKeyField(stream, binding.fieldIndex(), record);
     return key != null
-        && catalog
-            .getErasures()
-            .findErasures(key.array(), key.arrayOffset() + key.position(), key.remaining())
-            .stream()
+        && findErasures(key).stream()
             .anyMatch(
                 erasure -> erasure.id() <= maxId && erasure.entity().equals(binding.entity()));
   }
@@ -205,10 +202,7 @@ public record RecordEraser(Catalog catalog, long maxId, long batchId) {
       long logAppendTime) {
     long time = Math.min(record.getTimeMillis(), logAppendTime);
     Erasure earliest = null;
-    for (Erasure erasure :
-        catalog
-            .getErasures()
-            .findErasures(key.array(), key.arrayOffset() + key.position(), key.remaining())) {
+    for (Erasure erasure : findErasures(key)) {
       if (erasure.id() <= maxId
           && erasure.entity().equals(binding.entity())
           && (earliest == null || erasure.id() < earliest.id())
@@ -220,8 +214,47 @@ public record RecordEraser(Catalog catalog, long maxId, long batchId) {
     return earliest;
   }
 
-  /** An alias is never an event's first attempt, so no minimum log append time exempts it. */
+  /**
+   * Returns whether {@code record} is an erased resend for an erasure of one of its keys at {@code
+   * erasureTime}. Other keys' erasures can have the same time, and their events the same ids.
+   */
   public boolean isErasedResend(
+      long erasureTime,
+      StreamSchema stream,
+      int entityId,
+      ByteBuffer key,
+      ByteBuffer eventId,
+      FieldValues record) {
+    StreamSchema.KeyBinding recordBinding = stream.findKey(entityId);
+    for (StreamSchema.KeyBinding binding : stream.keys()) {
+      ByteBuffer value =
+          hasSameField(binding, recordBinding)
+              ? key
+              : findKeyField(stream, binding.fieldIndex(), record);
+      for (Erasure erasure : value == null ? List.<Erasure>of() : findErasures(value)) {
+        if (erasure.timeMillis() == erasureTime
+            && erasure.entity().equals(binding.entity())
+            && isErasedResend(erasure, stream, eventId, record, record.getLogAppendTimeMillis())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasSameField(
+      StreamSchema.KeyBinding binding, StreamSchema.@Nullable KeyBinding other) {
+    return other != null && binding.fieldIndex() == other.fieldIndex();
+  }
+
+  private List<Erasure> findErasures(ByteBuffer key) {
+    return catalog
+        .getErasures()
+        .findErasures(key.array(), key.arrayOffset() + key.position(), key.remaining());
+  }
+
+  /** An alias is never an event's first attempt, so no minimum log append time exempts it. */
+  private boolean isErasedResend(
       Erasure erasure,
       StreamSchema stream,
       ByteBuffer eventId,

@@ -13,9 +13,6 @@ import io.freshpipe.core.migration.RecordScan;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.serving.ErasedRowSource;
 import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.catalog.Erasure;
-import io.freshpipe.protocol.catalog.Erasures;
-import io.freshpipe.protocol.catalog.ResendFilter;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordCursor;
@@ -23,9 +20,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds one key's records after an erasure to an encoded row, except the erased resends. */
@@ -39,9 +36,6 @@ final class ErasedRowTask implements SlicedTask<byte[]> {
   private final RecordScan scan;
   private final UpdateBatch updates = new UpdateBatch();
   private byte[] state;
-  // The erasures at the query's time that have event ids. A slice finds them, since that visits
-  // all.
-  private @Nullable List<Erasure> resentErasures;
 
   ErasedRowTask(
       ViewProgram program,
@@ -78,14 +72,18 @@ final class ErasedRowTask implements SlicedTask<byte[]> {
 
   private SegmentScanner openScanner(SegmentRange range, int streamId) {
     int entityId = program.getDefinition().entityId();
+    int[] fieldIndexes =
+        program.getFieldIndexes(
+            streamId, range.getMaxEventTime(streamId, entityId), query.evictionTime());
+    StreamSchema stream = findStreamWithResends(streamId);
+    if (stream != null) {
+      IntStream keyIndexes = stream.keys().stream().mapToInt(StreamSchema.KeyBinding::fieldIndex);
+      fieldIndexes =
+          IntStream.concat(Arrays.stream(fieldIndexes), keyIndexes).distinct().sorted().toArray();
+    }
     SegmentScanner scanner =
-        range.openScanner(
-            streamId,
-            entityId,
-            program.getFieldIndexes(
-                streamId, range.getMaxEventTime(streamId, entityId), query.evictionTime()),
-            query.erasureTime());
-    if (!getResentErasures().isEmpty()) {
+        range.openScanner(streamId, entityId, fieldIndexes, query.erasureTime());
+    if (stream != null) {
       scanner.readEventIds();
     }
     NavigableSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
@@ -113,23 +111,15 @@ final class ErasedRowTask implements SlicedTask<byte[]> {
     }
   }
 
-  private List<Erasure> getResentErasures() {
-    if (resentErasures == null) {
-      Erasures erasures = catalog.getErasures();
-      ResendFilter filter = erasures.getResendFilter();
-      resentErasures =
-          filter.maxTimeMillis() <= query.erasureTime()
-              ? List.of()
-              : erasures.entries().stream()
-                  .filter(erasure -> erasure.timeMillis() == query.erasureTime())
-                  .filter(erasure -> filter.findEvents(erasure.id()) != null)
-                  .toList();
-    }
-    return resentErasures;
+  /** Returns null if no record after the erasure can be an erased resend. */
+  private @Nullable StreamSchema findStreamWithResends(int streamId) {
+    return catalog.getErasures().getResendFilter().maxTimeMillis() <= query.erasureTime()
+        ? null
+        : catalog.findStream(streamId);
   }
 
   private boolean isErasedResend(int streamId, FieldValues record) {
-    StreamSchema stream = getResentErasures().isEmpty() ? null : catalog.findStream(streamId);
+    StreamSchema stream = findStreamWithResends(streamId);
     if (stream == null) {
       return false;
     }
@@ -143,12 +133,14 @@ final class ErasedRowTask implements SlicedTask<byte[]> {
                   cursor.getArray(), cursor.getEventIdStart(), cursor.getEventIdLength());
           default -> throw new IllegalArgumentException(record.getClass() + " has no event id");
         };
-    RecordEraser eraser = RecordEraser.forAllErasures(catalog);
-    return getResentErasures().stream()
-        .anyMatch(
-            erasure ->
-                eraser.isErasedResend(
-                    erasure, stream, eventId, record, record.getLogAppendTimeMillis()));
+    return RecordEraser.forAllErasures(catalog)
+        .isErasedResend(
+            query.erasureTime(),
+            stream,
+            program.getDefinition().entityId(),
+            ByteBuffer.wrap(query.key()),
+            eventId,
+            record);
   }
 
   private void foldUpdates() {

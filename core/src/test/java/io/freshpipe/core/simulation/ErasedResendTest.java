@@ -95,6 +95,29 @@ class ErasedResendTest {
   }
 
   @Test
+  void erasedRetryHidesNoEventOfAnotherKeyOfItsCommand() throws IOException {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      cluster.postponeBatches();
+      writeEvent(cluster, createEvent(cluster, "retried", 0));
+      cluster.eraseKey("card", ErasureFixture.OTHER_CARD, false, CARD);
+      Map<String, Object> otherEvent = new HashMap<>(createEvent(cluster, "retried", 0));
+      otherEvent.putAll(Map.of("card", ErasureFixture.OTHER_CARD, "merchant", 8L));
+      assertThat(writeEvent(cluster, otherEvent)).isEqualTo(WriteStatus.ACCEPTED);
+      assertThat(writeEvent(cluster, createEvent(cluster, "retried", 0)))
+          .isEqualTo(WriteStatus.DUPLICATE);
+      cluster.runSeconds(2);
+      assertThat(cluster.getErasures().getResendFilter().entries()).hasSize(1);
+
+      assertThat(cluster.readFeature("cards", ErasureFixture.OTHER_CARD, "total")).isEqualTo(10L);
+      assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(0L);
+      cluster.eraseKey("card", "unknown", true);
+      cluster.waitUntilComplete();
+      assertThat(cluster.readFeature("cards", ErasureFixture.OTHER_CARD, "total")).isEqualTo(10L);
+      assertThat(cluster.findCopies(CARD)).isEmpty();
+    }
+  }
+
+  @Test
   void batchCollectsARetryWhoseReportWasLost() throws IOException {
     try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
       cluster.postponeBatches();

@@ -163,10 +163,12 @@ final class ErasureFixture implements AutoCloseable {
     assertThat(results).hasSameSizeAs(events).allMatch(WriteResult::isAcknowledged);
   }
 
-  void eraseKey(String entity, String key, boolean isUrgent) {
+  void eraseKey(String entity, String key, boolean isUrgent, String... furtherKeys) {
     AdminResult result =
         test.runCommand(
-            1, new AdminCommand.Erase(entity, key, isUrgent, random.nextLong(), random.nextLong()));
+            1,
+            new AdminCommand.Erase(
+                entity, key, isUrgent, random.nextLong(), random.nextLong(), List.of(furtherKeys)));
     assertThat(result.status()).as(result.message()).isEqualTo(AdminResult.Status.OK);
     test.timeline.runFor(2 * Erasure.TIME_MARGIN_MILLIS * MILLISECOND);
   }

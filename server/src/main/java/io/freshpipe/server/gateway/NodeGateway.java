@@ -67,6 +67,9 @@ public interface NodeGateway extends DataGateway {
    */
   boolean hasLaterChanges(String streamName);
 
+  /** Returns the metadata's feature level, or 0 until the node has metadata. */
+  int getFeatureLevel();
+
   /** Returns whether the metadata names an object store, which this node may lack. */
   boolean hasAdoptedStore();
 

@@ -1,8 +1,6 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
-import io.freshpipe.core.control.ErasureCommand;
 import io.freshpipe.core.control.ErasureRepeater;
 import io.freshpipe.core.erasure.SharedKeyFields;
 import io.freshpipe.core.objects.AcceptedLosses;
@@ -14,31 +12,38 @@ import io.freshpipe.server.gateway.NodeGateway;
 import io.freshpipe.server.objects.BackupService;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
-/** The routes that erase a key or a lost object's events, and show an erasure's state. */
+/** The routes that erase keys or a lost object's events, and show an erasure's state. */
 final class ErasureRoutes {
+  private static final int MAX_KEY_COUNT = 10_000;
+
   private final NodeGateway node;
   private final @Nullable BackupService backups;
-  private final SecureRandom random = new SecureRandom();
+  private final ErasureBatcher batcher;
 
   ErasureRoutes(NodeGateway node, @Nullable BackupService backups) {
     this.node = node;
     this.backups = backups;
+    batcher = new ErasureBatcher(node);
   }
 
   void addRoutes(Router router) {
-    router.addRoute(HttpMethod.POST, "/v1/erasures", this::eraseKey);
+    router.addRoute(HttpMethod.POST, "/v1/erasures", this::eraseKeys);
     router.addRoute(HttpMethod.POST, "/v1/lost-objects", this::acceptObjectLoss);
     router.addRoute(
         HttpMethod.GET,
@@ -48,55 +53,82 @@ final class ErasureRoutes {
                 describeErasure(request.getLong("id", 1, Long.MAX_VALUE))));
   }
 
-  private CompletableFuture<ApiResponse> eraseKey(ApiRequest request) {
+  private CompletableFuture<ApiResponse> eraseKeys(ApiRequest request) {
     if (backups == null && node.hasAdoptedStore()) {
       throw ApiException.unavailable(
           "the cluster has an object store, but this node's configuration has no object_store, so a restore would undo the erasure; add it, or use another node");
     }
     JsonObjectReader body =
-        JsonObjectReader.parseBody(request.body(), List.of("entity", "key", "urgent"));
+        JsonObjectReader.parseBody(request.body(), List.of("entity", "key", "keys", "urgent"));
     String entity = body.getString("entity");
-    String key = body.getString("key");
+    if (body.hasProperty("key") == body.hasProperty("keys")) {
+      throw ApiException.badRequest("the request needs either the property 'key' or 'keys'");
+    }
+    List<String> keys =
+        body.hasProperty("key")
+            ? List.of(body.getString("key"))
+            : body.getStrings("keys", MAX_KEY_COUNT);
     boolean isUrgent = body.hasProperty("urgent") && body.getBoolean("urgent");
     if (entity.equals(AcceptedLosses.ENTITY)) {
       throw new ApiException(HttpResponseStatus.BAD_REQUEST, "unknown entity");
     }
-    return eraseUnderEntities(List.of(entity), key, isUrgent);
+    return eraseUnderEntities(new ErasureRequest(entity, keys, isUrgent), entity, keys);
+  }
+
+  /** A request's keys, and those that it has submitted under each entity so far. */
+  private final class ErasureRequest {
+    final String entity;
+    final List<String> keys;
+    final boolean isUrgent;
+    final Map<String, Set<String>> submittedKeysByEntity = new LinkedHashMap<>();
+
+    ErasureRequest(String entity, List<String> keys, boolean isUrgent) {
+      this.entity = entity;
+      this.keys = keys;
+      this.isUrgent = isUrgent;
+    }
+
+    /** Returns, by each entity that shares a key field, the keys that are not yet submitted. */
+    SequencedMap<String, List<String>> findRemainingKeys() {
+      Catalog catalog = node.getCatalog();
+      SequencedMap<String, List<String>> keysByEntity = new LinkedHashMap<>();
+      for (String key : keys) {
+        for (String other : SharedKeyFields.listEntities(catalog, entity, key)) {
+          if (!submittedKeysByEntity.getOrDefault(other, Set.of()).contains(key)) {
+            keysByEntity.computeIfAbsent(other, _ -> new ArrayList<>()).add(key);
+          }
+        }
+      }
+      return keysByEntity;
+    }
   }
 
   /**
-   * Erases {@code key} under the last of {@code entities}, and then under each other entity that
-   * shares a key field. The answer has the last erasure, which is complete no earlier than the
-   * others.
+   * Erases {@code keys} under {@code entity}, and then under each other entity that shares a key
+   * field. The answer has the last erasure, which is complete no earlier than the others.
    */
   private CompletableFuture<ApiResponse> eraseUnderEntities(
-      List<String> entities, String key, boolean isUrgent) {
+      ErasureRequest request, String entity, List<String> keys) {
+    request.submittedKeysByEntity.computeIfAbsent(entity, _ -> new HashSet<>()).addAll(keys);
     // The batch that the last erasure starts takes the others too.
-    boolean startsBatch = isUrgent && findNextEntity(entities, key).isEmpty();
-    AdminCommand.Erase command =
-        new AdminCommand.Erase(
-            entities.getLast(), key, startsBatch, random.nextLong(), random.nextLong());
-    return submitErasure(
-        command,
-        () ->
-            confirmErasure(command)
+    boolean startsBatch = request.isUrgent && request.findRemainingKeys().isEmpty();
+    return submitErasures(
+        entity,
+        keys,
+        startsBatch,
+        erasures ->
+            confirmErasures(erasures, keys)
                 .thenCompose(
-                    erasureId ->
-                        // Only now is the catalog known to have every key that preceded the
-                        // request.
-                        findNextEntity(entities, key)
-                            .map(entity -> Stream.concat(entities.stream(), Stream.of(entity)))
-                            .map(next -> eraseUnderEntities(next.toList(), key, isUrgent))
-                            .orElseGet(
-                                () ->
-                                    CompletableFuture.completedFuture(
-                                        describeErasure(erasureId, entities)))));
-  }
-
-  private Optional<String> findNextEntity(List<String> entities, String key) {
-    return SharedKeyFields.listEntities(node.getCatalog(), entities.getFirst(), key).stream()
-        .filter(entity -> !entities.contains(entity))
-        .findFirst();
+                    _ -> {
+                      // Only now is the catalog known to have every key that preceded the request.
+                      Map.Entry<String, List<String>> next =
+                          request.findRemainingKeys().firstEntry();
+                      return next == null
+                          ? CompletableFuture.completedFuture(
+                              describeErasure(
+                                  erasures.getLast().id(), request.submittedKeysByEntity.keySet()))
+                          : eraseUnderEntities(request, next.getKey(), next.getValue());
+                    }));
   }
 
   private CompletableFuture<ApiResponse> acceptObjectLoss(ApiRequest request) {
@@ -111,9 +143,6 @@ final class ErasureRoutes {
       throw new ApiException(
           HttpResponseStatus.BAD_REQUEST, "this node's configuration has no object_store");
     }
-    AdminCommand.Erase command =
-        new AdminCommand.Erase(
-            AcceptedLosses.ENTITY, objectKey, true, random.nextLong(), random.nextLong());
     return backups
         .isUnknownSegment(objectKey)
         .exceptionally(
@@ -127,41 +156,33 @@ final class ErasureRoutes {
                     HttpResponseStatus.BAD_REQUEST,
                     "history has no object " + objectKey + "; pass the key that status names");
               }
-              return submitErasure(
-                  command,
-                  () ->
-                      CompletableFuture.completedFuture(
-                          describeErasure(findErasure(command).id())));
+              return submitErasures(
+                  AcceptedLosses.ENTITY,
+                  List.of(objectKey),
+                  /* isUrgent= */ true,
+                  erasures ->
+                      CompletableFuture.completedFuture(describeErasure(erasures.getFirst().id())));
             });
   }
 
-  private CompletableFuture<ApiResponse> submitErasure(
-      AdminCommand.Erase command, Supplier<CompletableFuture<ApiResponse>> onCommitted) {
-    return node.submitCommand(command)
+  private CompletableFuture<ApiResponse> submitErasures(
+      String entity,
+      List<String> keys,
+      boolean isUrgent,
+      Function<List<Erasure>, CompletableFuture<ApiResponse>> onCommitted) {
+    return batcher
+        .eraseKeys(entity, keys, isUrgent)
         .thenCompose(
-            result ->
-                result.status() == AdminResult.Status.OK
-                    ? onCommitted.get()
-                    : CompletableFuture.completedFuture(AdminRoutes.createResponse(result)));
+            outcome ->
+                outcome.result().status() == AdminResult.Status.OK
+                    ? onCommitted.apply(outcome.erasures())
+                    : CompletableFuture.completedFuture(
+                        AdminRoutes.createResponse(outcome.result())));
   }
 
-  private Erasure findErasure(AdminCommand.Erase command) {
-    return node.getCatalog().getErasures().entries().stream()
-        .filter(erasure -> erasure.surrogate() == command.surrogate())
-        .findFirst()
-        .orElseThrow(
-            () ->
-                ApiException.unavailable(
-                    "the erasure is committed, but this node has not received it; erase the key again"));
-  }
-
-  /** Returns the erasure's id. */
-  private CompletableFuture<Long> confirmErasure(AdminCommand.Erase command) {
-    Erasure erasure = findErasure(command);
+  private CompletableFuture<Void> confirmErasures(List<Erasure> erasures, List<String> keys) {
     CompletableFuture<Void> stored =
-        backups == null
-            ? CompletableFuture.allOf()
-            : backups.storeErasure(erasure, ErasureCommand.findStoredKey(command, erasure));
+        backups == null ? CompletableFuture.allOf() : backups.storeErasures(erasures, keys);
     return stored.handleAsync(
         (_, failure) -> {
           if (failure != null) {
@@ -169,7 +190,7 @@ final class ErasureRoutes {
                 "the key is erased, but a restore could undo that; erase it again once the object store and the key's partition answer: "
                     + failure.getMessage());
           }
-          return erasure.id();
+          return null;
         },
         CompletableFuture.delayedExecutor(2 * Erasure.TIME_MARGIN_MILLIS, TimeUnit.MILLISECONDS));
   }
@@ -178,7 +199,7 @@ final class ErasureRoutes {
     return describeErasure(id, List.of());
   }
 
-  private ApiResponse describeErasure(long id, List<String> entities) {
+  private ApiResponse describeErasure(long id, Collection<String> entities) {
     Catalog catalog = node.getCatalog();
     Erasures erasures = catalog.getErasures();
     Optional<Erasure> erasure =

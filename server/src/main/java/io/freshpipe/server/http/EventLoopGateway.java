@@ -186,6 +186,12 @@ public final class EventLoopGateway implements NodeGateway {
   }
 
   @Override
+  public int getFeatureLevel() {
+    ClusterMetadata metadata = node.getMetadata();
+    return metadata == null ? 0 : metadata.featureLevel();
+  }
+
+  @Override
   public boolean hasAdoptedStore() {
     ClusterMetadata metadata = node.getMetadata();
     return metadata != null && metadata.storeId() != null;

@@ -8,6 +8,7 @@ import io.freshpipe.core.backup.RequestRunner;
 import io.freshpipe.core.backup.TailRepairer;
 import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.ErasureCommand;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.objects.AcceptedLosses;
 import io.freshpipe.core.objects.ClusterKey;
@@ -32,6 +33,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
@@ -58,6 +60,7 @@ public final class BackupService {
   private static final long RETRY_DELAY_MILLIS = 250;
   private static final long POSITION_INTERVAL_SECONDS = 2;
   private static final int POSITIONS_PER_DELETION = 30;
+  private static final int MAX_CONCURRENT_ERASURES = 32;
 
   private final int nodeId;
   private final ObjectStore store;
@@ -175,10 +178,24 @@ public final class BackupService {
   }
 
   /**
-   * Stores an erasure of {@code key} outside the backups, with the ids of its future-dated events.
-   * It does not wait for a running command.
+   * Stores {@code erasures} outside the backups, with the ids of their future-dated events. It does
+   * not wait for a running command.
+   *
+   * @param keys the requested key of each erasure
    */
-  public CompletableFuture<Void> storeErasure(Erasure erasure, String key) {
+  public CompletableFuture<Void> storeErasures(List<Erasure> erasures, List<String> keys) {
+    CompletableFuture<?>[] chains = new CompletableFuture<?>[MAX_CONCURRENT_ERASURES];
+    Arrays.fill(chains, CompletableFuture.completedFuture(null));
+    for (int index = 0; index < erasures.size(); index++) {
+      Erasure erasure = erasures.get(index);
+      String key = ErasureCommand.findStoredKey(keys.get(index), erasure);
+      chains[index % chains.length] =
+          chains[index % chains.length].thenCompose(_ -> storeErasure(erasure, key));
+    }
+    return CompletableFuture.allOf(chains);
+  }
+
+  private CompletableFuture<Void> storeErasure(Erasure erasure, String key) {
     CompletableFuture<Void> result = new CompletableFuture<>();
     Thread thread =
         Thread.startVirtualThread(

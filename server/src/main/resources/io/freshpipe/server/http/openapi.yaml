@@ -152,18 +152,19 @@ paths:
   /v1/erasures:
     post:
       operationId: eraseKey
-      summary: Erases a key's events so far. Its reads are empty once this returns.
+      summary: Erases the events so far of one key, or of several. Their reads are empty once this returns.
       requestBody:
         required: true
         content:
           application/json:
             schema:
               type: object
-              required: [entity, key]
+              required: [entity]
               additionalProperties: false
               properties:
                 entity: {type: string}
                 key: {type: string}
+                keys: {type: array, minItems: 1, maxItems: 10000, items: {type: string}, description: In place of key.}
                 urgent: {type: boolean, description: Starts the batch now instead of within a day.}
       responses:
         "200":

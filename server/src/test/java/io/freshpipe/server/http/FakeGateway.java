@@ -16,6 +16,7 @@ import io.freshpipe.core.partition.StoreStatus;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.rowstore.RowStoreManager;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.PartitionedWatermark;
@@ -158,6 +159,11 @@ final class FakeGateway implements NodeGateway {
   @Override
   public CompletableFuture<Boolean> hasCurrentCatalog() {
     return CompletableFuture.completedFuture(true);
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return FeatureLevels.SUPPORTED.max();
   }
 
   @Override
