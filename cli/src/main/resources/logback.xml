@@ -1,4 +1,10 @@
 <configuration>
+  <!-- The messages of a warm-up's scratch cluster would be taken for the real cluster's. -->
+  <turboFilter class="ch.qos.logback.classic.turbo.MDCFilter">
+    <MDCKey>scratch</MDCKey>
+    <Value>true</Value>
+    <OnMatch>DENY</OnMatch>
+  </turboFilter>
   <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <encoder>

@@ -58,6 +58,8 @@ import io.freshpipe.server.security.NodeTls;
 import io.freshpipe.server.security.RevokedNodes;
 import io.freshpipe.server.security.TokenStore;
 import io.freshpipe.server.topic.TopicReaders;
+import io.freshpipe.server.warmup.ScratchWrites;
+import io.freshpipe.server.warmup.WarmUp;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.Future;
@@ -219,7 +221,12 @@ public final class NodeServer {
                     .build());
     loop.execute(() -> node.startRekeyWorker(copier, RekeyWorker.DEFAULT_RANGE_OFFSETS));
     new WalRepairMonitor(damageMarker, node, loop, fileLoops).startPolling();
-    ReadWarmUp warmUp = new ReadWarmUp(this::sampleWarmUp, this::createLoopbackClient);
+    WarmUp warmUp =
+        new WarmUp(
+            this::sampleWarmUp,
+            this::createLoopbackClient,
+            new ScratchWrites(
+                config.listenHost(), endpoint.formatHost(), security, clock, this::getCatalog));
     NodeGateway gateway =
         new EventLoopGateway(
             config, node, loop, damageMarker::describeDamage, warmUp::findUnreadyReason);

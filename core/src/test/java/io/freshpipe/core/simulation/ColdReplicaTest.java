@@ -143,7 +143,11 @@ final class ColdReplicaTest {
     WarmUpSample sample = samples.getFirst();
     assertThat(sample.baseBytes()).isGreaterThan(CARD_COUNT * 400L);
     assertThat(sample.hasColdRows() || sample.hasLiveWrites()).isFalse();
-    assertThat(sample.keys()).hasSize(PARTITION_COUNT * 64).doesNotHaveDuplicates();
+    assertThat(sample.keys())
+        .hasSizeBetween(PARTITION_COUNT * 32, PARTITION_COUNT * 64)
+        .doesNotHaveDuplicates();
+    // The rows of keys from "c3" on are last in each base.
+    assertThat(sample.keys()).anyMatch(key -> key.key().compareTo("c3") > 0);
     ViewKey key = sample.keys().getLast();
     assertThat(
             test.readKey(client, new KeyRead(key.view(), key.key())).features().getValue("notes"))

@@ -39,8 +39,13 @@ public record NodeEndpoint(
     return new NodeInfo(toAddress(isTls), machine, zone, role);
   }
 
+  /** Returns the host as it precedes a port. */
+  public String formatHost() {
+    return host.contains(":") ? "[" + host + "]" : host;
+  }
+
   public NodeAddress toAddress(boolean isTls) {
-    String prefix = (host.contains(":") ? "[" + host + "]" : host) + ":";
+    String prefix = formatHost() + ":";
     return new NodeAddress(
         id,
         prefix + getPeerPort(),

@@ -1,9 +1,12 @@
-package io.freshpipe.server;
+package io.freshpipe.server.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.node.WarmUpSample;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.server.process.SystemClock;
+import io.freshpipe.server.security.NodeSecurity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -17,22 +20,27 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(20)
-class ReadWarmUpTest {
+class WarmUpTest {
   @AutoClose
   private final ServerSocket clientPort = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
 
   private final BlockingQueue<CompletableFuture<WarmUpSample>> requests =
       new LinkedBlockingQueue<>();
-  private final ReadWarmUp warmUp = new ReadWarmUp(_ -> requestSample(), this::createClient);
+  private final WarmUp warmUp =
+      new WarmUp(
+          _ -> requestSample(),
+          this::createClient,
+          new ScratchWrites(
+              "127.0.0.1", "127.0.0.1", NodeSecurity.NONE, new SystemClock(), () -> Catalog.EMPTY));
 
-  ReadWarmUpTest() throws IOException {}
+  WarmUpTest() throws IOException {}
 
   @ParameterizedTest
   @CsvSource({"1, false", "0, true"})
   void nodeWithFewRowsOrLiveWritesIsReadyAtOnce(int missingBytes, boolean hasLiveWrites)
       throws InterruptedException {
     var reason = warmUp.findUnreadyReason();
-    answerRequest(ReadWarmUp.MIN_BASE_BYTES - missingBytes, true, hasLiveWrites);
+    answerRequest(WarmUp.MIN_BASE_BYTES - missingBytes, true, hasLiveWrites);
 
     assertThat(reason.join()).isEmpty();
   }
@@ -42,9 +50,9 @@ class ReadWarmUpTest {
   void nodeIsReadyOnceItsRowsAreWarmOrLiveWritesArrive(boolean hasColdRows, boolean hasLiveWrites)
       throws InterruptedException {
     var reason = warmUp.findUnreadyReason();
-    answerRequest(ReadWarmUp.MIN_BASE_BYTES, true, false);
+    answerRequest(WarmUp.MIN_BASE_BYTES, true, false);
     assertThat(reason.join()).isPresent();
-    answerRequest(ReadWarmUp.MIN_BASE_BYTES, true, false);
+    answerRequest(WarmUp.MIN_BASE_BYTES, true, false);
     CompletableFuture<WarmUpSample> nextRound = requests.take();
     assertThat(warmUp.findUnreadyReason().join()).isPresent();
 

@@ -1,4 +1,4 @@
-package io.freshpipe.server;
+package io.freshpipe.server.warmup;
 
 import io.freshpipe.client.Consistency;
 import io.freshpipe.client.FreshpipeClient;
@@ -23,12 +23,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a node that starts without traffic from being ready until its bases are in memory and its
- * read path is compiled. It reads the node's own rows through the client port. See
- * journal/cold-start.md.
+ * code is compiled. It reads the node's own rows through the client port, and writes to a {@link
+ * ScratchCluster}. See journal/cold-start.md.
  */
-final class ReadWarmUp {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ReadWarmUp.class);
-  private static final String REASON = "the node is loading its rows and warming up its read path";
+public final class WarmUp {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
+  private static final String REASON = "the node is loading its rows and warming up";
 
   /** A node with fewer rows has never had a load that cold code could not carry. */
   static final long MIN_BASE_BYTES = 64 << 20;
@@ -36,12 +36,14 @@ final class ReadWarmUp {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(40);
   private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** The JIT compiler optimizes a method after about 15,000 calls. */
-  private static final int MIN_DECISION_COUNT = 20_000;
+  /** A faster load would take the compilers' CPU time. */
+  private static final long REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** The JIT compiler optimizes a method after 5,000 to 15,000 calls. */
+  private static final int MIN_DECISION_COUNT = 15_000;
 
   private static final double MAX_COMPILER_SHARE = 0.2;
   private static final int MAX_DECISION_KEY_COUNT = 3;
-  private static final int CONCURRENT_DECISION_COUNT = 8;
 
   /** One of this many decisions is {@code latest}, which makes the node exchange frames too. */
   private static final int DECISIONS_PER_LATEST = 64;
@@ -50,6 +52,8 @@ final class ReadWarmUp {
 
   private final Function<Boolean, CompletableFuture<WarmUpSample>> sampler;
   private final Supplier<FreshpipeClient> clientFactory;
+  private final ScratchWrites writes;
+  private final RequestWindow reads = new RequestWindow();
   private @Nullable CompletableFuture<WarmUpSample> firstSample;
   private volatile boolean isFinished;
 
@@ -57,15 +61,17 @@ final class ReadWarmUp {
    * @param sampler takes whether the sample needs keys
    * @param clientFactory returns a client that reaches this node over a socket, and prefers it
    */
-  ReadWarmUp(
+  public WarmUp(
       Function<Boolean, CompletableFuture<WarmUpSample>> sampler,
-      Supplier<FreshpipeClient> clientFactory) {
+      Supplier<FreshpipeClient> clientFactory,
+      ScratchWrites writes) {
     this.sampler = sampler;
     this.clientFactory = clientFactory;
+    this.writes = writes;
   }
 
   /** Returns why a node that can serve is not yet ready. The first call starts the warm-up. */
-  synchronized CompletableFuture<Optional<String>> findUnreadyReason() {
+  public synchronized CompletableFuture<Optional<String>> findUnreadyReason() {
     if (firstSample == null) {
       firstSample = sampler.apply(false).whenComplete((sample, _) -> startIfNeeded(sample));
     }
@@ -81,55 +87,55 @@ final class ReadWarmUp {
 
   private void runWarmUp() {
     long startNanos = System.nanoTime();
-    long decisionCount = 0;
-    try (FreshpipeClient client = clientFactory.get()) {
+    try (FreshpipeClient client = clientFactory.get();
+        writes) {
+      writes.startCluster();
       boolean isCompiling = true;
       while (System.nanoTime() - startNanos < TIMEOUT_NANOS) {
         WarmUpSample sample = sampler.apply(true).join();
         boolean isCompiled =
-            sample.keys().isEmpty() || (decisionCount >= MIN_DECISION_COUNT && !isCompiling);
+            sample.keys().isEmpty()
+                || (reads.getSuccessCount() >= MIN_DECISION_COUNT && !isCompiling);
         if (sample.hasLiveWrites() || (isCompiled && !sample.hasColdRows())) {
           break;
         }
         long startMillis = getCompilationMillis();
-        decisionCount += runRound(client, sample);
+        runRound(client, sample);
         isCompiling =
             TimeUnit.MILLISECONDS.toNanos(getCompilationMillis() - startMillis)
                 > MAX_COMPILER_SHARE * ROUND_NANOS;
       }
-      isFinished = true;
     }
+    isFinished = true;
     LOGGER.info(
-        "Warmed up in {} ms, with {} decisions",
+        "Warmed up in {} ms, with {} decisions on its rows and {} with a write",
         Duration.ofNanos(System.nanoTime() - startNanos).toMillis(),
-        decisionCount);
+        reads.getSuccessCount(),
+        writes.getSuccessCount());
   }
 
-  /** Returns the number of decisions, whose results do not matter. */
-  private static int runRound(FreshpipeClient client, WarmUpSample sample) {
-    if (sample.keys().isEmpty()) {
-      LockSupport.parkNanos(ROUND_NANOS);
-      return 0;
-    }
+  private void runRound(FreshpipeClient client, WarmUpSample sample) {
     long endNanos = System.nanoTime() + ROUND_NANOS;
-    int decisionCount = 0;
     while (System.nanoTime() < endNanos) {
-      CompletableFuture<?>[] decisions = new CompletableFuture<?>[CONCURRENT_DECISION_COUNT];
-      for (int i = 0; i < decisions.length; i++) {
-        boolean isLatest = ++decisionCount % DECISIONS_PER_LATEST == 0;
-        decisions[i] = client.read(drawReads(sample), isLatest ? LATEST : ReadOptions.DEFAULT);
+      if (!sample.keys().isEmpty()) {
+        reads.sendIfFree(() -> sendDecision(client, sample));
       }
-      CompletableFuture.allOf(decisions).exceptionally(_ -> null).join();
+      writes.sendRequests();
+      LockSupport.parkNanos(REQUEST_INTERVAL_NANOS);
     }
-    return decisionCount;
   }
 
-  private static List<KeyRead> drawReads(WarmUpSample sample) {
+  private static CompletableFuture<Boolean> sendDecision(
+      FreshpipeClient client, WarmUpSample sample) {
     ThreadLocalRandom random = ThreadLocalRandom.current();
-    return Stream.generate(() -> sample.keys().get(random.nextInt(sample.keys().size())))
-        .limit(1 + random.nextInt(MAX_DECISION_KEY_COUNT))
-        .map(key -> new KeyRead(key.view(), key.key()))
-        .toList();
+    List<KeyRead> keyReads =
+        Stream.generate(() -> sample.keys().get(random.nextInt(sample.keys().size())))
+            .limit(1 + random.nextInt(MAX_DECISION_KEY_COUNT))
+            .map(key -> new KeyRead(key.view(), key.key()))
+            .toList();
+    return client
+        .read(keyReads, random.nextInt(DECISIONS_PER_LATEST) == 0 ? LATEST : ReadOptions.DEFAULT)
+        .thenApply(_ -> true);
   }
 
   private static long getCompilationMillis() {

@@ -1,0 +1,101 @@
+package io.freshpipe.server.warmup;
+
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.TableSchema;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Writes and decisions with random values, for any pipeline. */
+final class SyntheticLoad {
+  private static final int EVENTS_PER_WRITE = 3;
+
+  /** Strings and numbers are log-uniform up to this, so that some keys are busy. */
+  private static final int VALUE_COUNT = 50_000;
+
+  /** One of this many events is late, and as many are resent. */
+  private static final int EVENTS_PER_EXCEPTION = 100;
+
+  private static final long MAX_LATENESS_MILLIS = TimeUnit.HOURS.toMillis(1);
+
+  private final FreshpipeClient client;
+  private final List<StreamSchema> streams;
+  private final Map<Integer, List<KeyRead>> readsByStreamId = new HashMap<>();
+  private final SplittableRandom random = new SplittableRandom();
+  private long eventCount;
+
+  /** {@code catalog} is the client's, and has a stream. */
+  SyntheticLoad(FreshpipeClient client, Catalog catalog) {
+    this.client = client;
+    streams = catalog.streams().stream().filter(stream -> !stream.isTable()).toList();
+    for (StreamSchema stream : streams) {
+      readsByStreamId.put(
+          stream.id(),
+          catalog.views().stream()
+              .map(ViewEntry::definition)
+              .filter(view -> !TableSchema.isTableView(view))
+              .filter(view -> stream.findKey(view.entityId()) != null)
+              .map(view -> KeyRead.ofEvent(view.name()))
+              .toList());
+    }
+  }
+
+  /** Sends a write, and a decision with {@code write}. The result is whether both were stored. */
+  CompletableFuture<Boolean> sendRequests() {
+    List<EncodedEvent> events =
+        Stream.generate(() -> createEvent(drawStream())).limit(EVENTS_PER_WRITE).toList();
+    CompletableFuture<Boolean> isStored =
+        client.write(events).thenApply(results -> results.getFirst().isAcknowledged());
+    if (random.nextInt(EVENTS_PER_EXCEPTION) < EVENTS_PER_WRITE) {
+      isStored =
+          isStored
+              .thenCompose(_ -> client.write(events.getFirst()))
+              .thenApply(result -> result.isAcknowledged());
+    }
+    StreamSchema stream = drawStream();
+    List<KeyRead> reads = readsByStreamId.getOrDefault(stream.id(), List.of());
+    return reads.isEmpty()
+        ? isStored
+        : isStored.thenCombine(
+            client.decide(createEvent(stream), reads),
+            (isWriteStored, context) ->
+                isWriteStored && context.write() != null && context.write().isAcknowledged());
+  }
+
+  private StreamSchema drawStream() {
+    return streams.get(random.nextInt(streams.size()));
+  }
+
+  private EncodedEvent createEvent(StreamSchema stream) {
+    Map<String, Object> properties = new HashMap<>();
+    for (int index = 0; index < stream.fields().size(); index++) {
+      if (!stream.isLookedUp(index)) {
+        properties.put(stream.fields().get(index).name(), drawValue(stream.fields().get(index)));
+      }
+    }
+    long latenessMillis =
+        random.nextInt(EVENTS_PER_EXCEPTION) == 0 ? random.nextLong(MAX_LATENESS_MILLIS) : 0;
+    properties.put(stream.eventIdField(), Long.toString(++eventCount));
+    properties.put(stream.eventTimeField(), System.currentTimeMillis() - latenessMillis);
+    return client.encode(stream.name(), properties);
+  }
+
+  private Object drawValue(StreamSchema.Field field) {
+    long number = (long) Math.pow(VALUE_COUNT, random.nextDouble());
+    return switch (field.type()) {
+      case STRING -> "value-" + number;
+      case LONG -> number;
+      case DOUBLE -> number * random.nextDouble();
+      case BOOLEAN -> random.nextBoolean();
+    };
+  }
+}
