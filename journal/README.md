@@ -97,7 +97,8 @@ Each entry records one decision or measurement as it was made: the problem, the 
 - [Quantiles, frequent values and decayed sums](sketch-functions.md)
 - [Reproducible sums](reproducible-sums.md)
 - [Tables](tables.md)
-- [Lookups and references](lookups.md)
+- [Lookups](lookups.md)
+- [References](references.md)
 
 ## History, replays and promotions
 

@@ -1,4 +1,4 @@
-# Lookups and references
+# Lookups
 
 ## Problem
 
@@ -45,11 +45,3 @@ Much of that CPU time is the nodes' fixed cost, so the ratio at saturation is un
 | Freshness | A topic's event is unacknowledged while it waits, so its stream's bound grows. A lookup of that stream's own view would then wait for itself, and `apply` refuses it. |
 
 `LookupTest` has the scenarios.
-
-## References: designed, not built
-
-A reference copies fields from another stream's newest event with a key, as a chargeback does from its payment. `apply` refuses `references` and `window_time_field` as unknown keys.
-
-It is a lookup with another source: a `latest` read of that key's history, in place of a view's row. So it shares the gate, the failure field and the leader's check, and its stored events need no new format.
-Its definition is field 3 of `StreamExtensions`. The read is a new request, since a scan needs the `export` role and has no bound.
-`window_time_field` is a property of a feature. It chooses the bucket and leaves `event_time` alone, so a training row sees a chargeback only after it became known. Only `count` and `sum` can take events in any order of that time.

@@ -23,6 +23,9 @@ public final class EncodedEvent {
   // Approximate heap costs, so that the buffer limit also bounds small events.
   private static final int OVERHEAD_BYTES_PER_OBJECT = 64;
 
+  /** The entity of the only record of an event that {@link #awaitsReference}. It is never sent. */
+  static final String REFERENCE_ENTITY = "$reference";
+
   private final List<KeyRecord> records;
   private final long eventTime;
   private final @Nullable String error;
@@ -195,6 +198,9 @@ public final class EncodedEvent {
    * {@code keyCount} go with the first record.
    */
   public List<EncodedEvent> splitByKey(int keyCount) {
+    if (awaitsReference()) {
+      return List.of(this);
+    }
     if (lookupValues == null && layout != null && layout.getSchema().hasActiveLookups()) {
       return withLookupValues(new LookupValues()).splitByKey(keyCount);
     }
@@ -226,6 +232,14 @@ public final class EncodedEvent {
             values);
   }
 
+  /**
+   * Returns whether the event's keys are unknown until a write has resolved its stream's reference.
+   * Its only record then has the referenced key.
+   */
+  public boolean awaitsReference() {
+    return records.size() == 1 && records.get(0).entity().equals(REFERENCE_ENTITY);
+  }
+
   public @Nullable LookupValues getLookupValues() {
     return lookupValues;
   }
@@ -235,7 +249,10 @@ public final class EncodedEvent {
    */
   public @Nullable StreamSchema findStreamWithMissingLookup(Catalog catalog) {
     StreamSchema stream = layout == null ? null : catalog.findStream(layout.getSchema().id());
-    if (stream == null || !stream.hasActiveLookups() || !matchesCatalog(catalog)) {
+    if (stream == null
+        || !stream.hasActiveLookups()
+        || awaitsReference()
+        || !matchesCatalog(catalog)) {
       return null;
     }
     RecordCursor record = RecordCursor.openRecord(records.get(0).bytes());

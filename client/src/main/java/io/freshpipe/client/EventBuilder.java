@@ -4,14 +4,18 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.Lookup;
+import io.freshpipe.protocol.catalog.StreamReference;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.TableSchema;
+import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordWriter;
+import io.freshpipe.protocol.record.ScalarValues;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +38,8 @@ public final class EventBuilder {
   private final String[] strings;
   private String eventId = "";
   private long eventTime;
+  // Whether the fields have the values of the stream's reference.
+  private boolean isReferenceResolved;
 
   EventBuilder(EventEncoder encoder, InputMapping mapping, OptionalLong importStartMillis) {
     this.encoder = encoder;
@@ -70,6 +76,7 @@ public final class EventBuilder {
     eventId = newEventId;
     eventTime = eventTimeMillis;
     Arrays.fill(isPresent, false);
+    isReferenceResolved = false;
     return this;
   }
 
@@ -138,10 +145,19 @@ public final class EventBuilder {
         isPresent[lookup.fieldIndex()] = false;
         isPresent[lookup.failureFieldIndex()] = false;
       }
+      StreamReference reference =
+          importStartMillis.isPresent() || isReferenceResolved ? null : schema.reference();
+      if (reference != null) {
+        reference.copies().forEach(copy -> isPresent[copy.fieldIndex()] = false);
+      }
       clearEmptyKeys();
       recordWriter.beginEvent(eventId.getBytes(StandardCharsets.UTF_8), eventTime);
       for (int i = 0; i < isPresent.length; i++) {
         encodeField(i);
+      }
+      if (reference != null) {
+        return EncodedEvent.createValid(
+            List.of(encodeReferenceRecord(reference)), eventTime, layout, hasConvertedValue);
       }
       return encoder.addNewKeys(
           EncodedEvent.createValid(
@@ -233,7 +249,7 @@ public final class EventBuilder {
 
   /** Only {@link #clearEmptyKeys} turns an empty string of a string field into null. */
   private @Nullable Object convertField(int fieldIndex, @Nullable Object value) {
-    if (importStartMillis.isEmpty() && schema.isLookedUp(fieldIndex)) {
+    if (importStartMillis.isEmpty() && schema.isFilled(fieldIndex)) {
       return null;
     }
     InputProperty property = mapping.getProperties().get(fieldIndex);
@@ -377,6 +393,41 @@ public final class EventBuilder {
                   .toList());
     }
     return records;
+  }
+
+  private EncodedEvent.KeyRecord encodeReferenceRecord(StreamReference reference) {
+    int index = reference.keyFieldIndex();
+    if (!isPresent[index] || "".equals(strings[index])) {
+      throw new IllegalArgumentException(
+          schema.fields().get(index).name()
+              + " is required, since it refers to stream "
+              + reference.stream());
+    }
+    byte[] key = encodeKey(index);
+    output.truncate(0);
+    recordWriter.writeRecord(schema.id(), reference.entityId(), key, output);
+    int partitionCount = encoder.getPartitionCount();
+    return new EncodedEvent.KeyRecord(
+        EncodedEvent.REFERENCE_ENTITY,
+        Partitioner.computePartition(reference.entityId(), key, partitionCount),
+        partitionCount,
+        output.toByteArray());
+  }
+
+  /** Returns the event that {@code awaiting} becomes with the copied {@code values}. */
+  EncodedEvent resolveReference(EncodedEvent awaiting, RecordCursor values) {
+    RecordCursor own = RecordCursor.openRecord(awaiting.getRecords().get(0).bytes());
+    begin(own.decodeEventId(), own.getTimeMillis());
+    for (int i = 0; i < isPresent.length; i++) {
+      setValue(i, ScalarValues.getField(own, i, schema.fields().get(i).type()));
+    }
+    List<StreamReference.Copy> copies = Objects.requireNonNull(schema.reference()).copies();
+    for (int i = 0; i < copies.size(); i++) {
+      int index = copies.get(i).fieldIndex();
+      setValue(index, ScalarValues.getField(values, i, schema.fields().get(index).type()));
+    }
+    isReferenceResolved = true;
+    return encodeEvent(awaiting.hasConvertedValue());
   }
 
   private byte[] encodeKey(int fieldIndex) {

@@ -92,6 +92,12 @@ public final class EventEncoder {
     if (values == null || current.getError() != null) {
       return current;
     }
+    if (current.awaitsReference()) {
+      current = resolveReference(current, values);
+      if (current.getError() != null) {
+        return current;
+      }
+    }
     current = current.withLookupValues(values);
     StreamSchema stream =
         current.findStreamWithMissingLookup(Objects.requireNonNull(tableSupplier.get()).catalog());
@@ -104,6 +110,27 @@ public final class EventEncoder {
         current,
         stream,
         hasAllFields ? layout : new EventLayout(getMapping(stream), OptionalLong.empty()));
+  }
+
+  private EncodedEvent resolveReference(EncodedEvent event, LookupValues values) {
+    String refusal = values.getRefusal();
+    if (refusal != null) {
+      return EncodedEvent.createInvalid(refusal);
+    }
+    byte[] referenced = values.getReferencedValues();
+    Catalog catalog = Objects.requireNonNull(tableSupplier.get()).catalog();
+    if (referenced == null || !event.matchesCatalog(catalog)) {
+      return event;
+    }
+    StreamSchema stream =
+        Objects.requireNonNull(catalog.findStream(event.getFingerprint().streamId()));
+    EncodedEvent resolved =
+        newEventBuilder(getMapping(stream), OptionalLong.empty())
+            .resolveReference(event, RecordCursor.openRecord(referenced));
+    EncodedEvent.Input input = event.getInput();
+    return input == null || resolved.getError() != null
+        ? resolved
+        : resolved.withInput(input, event.getUnknownFieldCount());
   }
 
   private EncodedEvent encodeByNames(EncodedEvent event) {
@@ -148,7 +175,7 @@ public final class EventEncoder {
    */
   public EncodedEvent addNewKeys(EncodedEvent event) {
     EventLayout layout = event.getLayout();
-    if (layout == null) {
+    if (layout == null || event.awaitsReference()) {
       return event;
     }
     Catalog catalog = Objects.requireNonNull(tableSupplier.get()).catalog();
@@ -247,6 +274,7 @@ public final class EventEncoder {
     EventLayout layout = event.getLayout();
     StreamSchema stream = layout == null ? null : findStream(layout.getSchema().name());
     if (stream == null
+        || event.awaitsReference()
         || stream.countWrittenKeys() == stream.keys().size()
         || !event.matchesCatalog(Objects.requireNonNull(tableSupplier.get()).catalog())) {
       return event.getRecords();

@@ -24,8 +24,53 @@ public final class LookupValues {
 
   private final Map<String, Entry> entries = new LinkedHashMap<>(4);
   private @Nullable String refusal;
+  private byte @Nullable [] referencedValues;
+  private boolean awaitsSources;
+  private long firstSearchNanos = Long.MAX_VALUE;
 
   private record Entry(@Nullable Object value, LookupResult result) {}
+
+  /** Returns values whose reference waits for the referenced stream's sources, however they lag. */
+  public static LookupValues createForTopic() {
+    LookupValues values = new LookupValues();
+    values.awaitsSources = true;
+    return values;
+  }
+
+  public boolean awaitsSources() {
+    return awaitsSources;
+  }
+
+  public void recordSearch(long nowNanos) {
+    firstSearchNanos = Math.min(firstSearchNanos, nowNanos);
+  }
+
+  public long getFirstSearchNanos() {
+    return firstSearchNanos;
+  }
+
+  /** Takes a record with the copied values, unless the reference has a result. */
+  public void putReferencedValues(byte[] record) {
+    if (referencedValues == null && refusal == null) {
+      referencedValues = record;
+    }
+  }
+
+  /** Makes the event invalid, unless its reference has a result. */
+  public void refuseReference(String error) {
+    if (referencedValues == null && refusal == null) {
+      refusal = error;
+    }
+  }
+
+  /** Returns why the event is invalid, or null. */
+  public @Nullable String getRefusal() {
+    return refusal;
+  }
+
+  byte @Nullable [] getReferencedValues() {
+    return referencedValues;
+  }
 
   public boolean containsField(String field) {
     return entries.containsKey(field);

@@ -1,6 +1,7 @@
 package io.freshpipe.cli.export;
 
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.record.CopyTimes;
 import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.RecordFilter;
@@ -47,6 +48,7 @@ record NewEvents(ScanJob job, StreamSchema stream, ExportCursor previous, Export
       fetchEarlierCopies("equal_times", limitToPartialEvents(selection), RecordFilter.ALL, "hash");
       fetchEarlierCopies("recent", selection, recentRecords, "NULL");
       deleteExportedEvents();
+      deleteRekeyedEvents();
     }
     return source;
   }
@@ -112,5 +114,30 @@ record NewEvents(ScanJob job, StreamSchema stream, ExportCursor previous, Export
                                     .formatted(key.entityId(), key.fieldIndex()))
                         .collect(Collectors.joining(" OR ")),
                     RecordTimes.RESEND_WINDOW_MILLIS));
+  }
+
+  /**
+   * An erasure can remove the original of a rekey's copy. The copy's {@link CopyTimes} then show
+   * whether that preceded the cursor.
+   */
+  private void deleteRekeyedEvents() throws SQLException {
+    for (StreamSchema.KeyBinding key : stream.keys()) {
+      if (key.addedTime() != 0) {
+        job.getDatabase()
+            .executeSql(
+                """
+            DELETE FROM variants WHERE row_id IN (SELECT row_id FROM %s WHERE entity = %d AND (log_time < %d
+              OR (log_time %% 1000 = 0 AND log_time <= %d AND time + %d < %3$d)))
+            """
+                    .formatted(
+                        PARTIAL_EVENTS,
+                        key.entityId(),
+                        previous.time(),
+                        key.isRekeying()
+                            ? Long.MAX_VALUE
+                            : key.rekeyedTime() - RecordTimes.RESEND_WINDOW_MILLIS,
+                        CopyTimes.MAX_TIMELY_DELAY_MILLIS));
+      }
+    }
   }
 }

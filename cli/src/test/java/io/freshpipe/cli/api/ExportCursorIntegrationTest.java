@@ -143,6 +143,51 @@ class ExportCursorIntegrationTest extends SharedClusterTest {
   }
 
   @Test
+  void laterEventOfAnErasedKeyIsExportedOnce() throws Exception {
+    createStream("returned");
+    fixture.runSuccessfully("erase", "card", "returned");
+    String cursor = exportEvents("returned", null);
+    try (FreshpipeClient client = connectClient()) {
+      writeEvent(
+          client, encodeEvent(client, "returned", "returned", System.currentTimeMillis() + 5000));
+    }
+
+    exportEvents("returned", cursor);
+
+    assertExportedOnce("returned", "returned");
+  }
+
+  @Test
+  @Order(1)
+  void rekeysCopyOfAnErasedKeysEventIsNotRepeated() throws Exception {
+    createStream("copied");
+    try (FreshpipeClient client = connectClient()) {
+      writeEvent(
+          client,
+          client.encode(
+              "copied",
+              Map.of(
+                  "event_id",
+                  "a",
+                  "event_time",
+                  System.currentTimeMillis() - 3_600_000,
+                  "card",
+                  "copied",
+                  "ip",
+                  "i")));
+    }
+    String cursor = exportEvents("copied", null);
+    String file =
+        "{streams: {copied: {keys: {ip: ip}}}, views: {ips: {version: 1, entity: ip, features: {n: {stream: copied, function: count, window: 1d}}}}}";
+    fixture.runSuccessfully("apply", fixture.writeFile("ip.yaml", file), "--wait");
+    fixture.runSuccessfully("erase", "card", "copied");
+
+    exportEvents("copied", cursor);
+
+    assertExportedOnce("copied", "a");
+  }
+
+  @Test
   void refusesACursorThatIsTruncatedOrOfAnotherStream() throws Exception {
     createStream("first");
     createStream("second");

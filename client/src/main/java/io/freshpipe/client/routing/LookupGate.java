@@ -113,7 +113,9 @@ final class LookupGate {
     if (!isChecked) {
       checkedCatalog = catalog;
       hasLookups =
-          !isForBackfill && catalog.streams().stream().anyMatch(StreamSchema::hasActiveLookups);
+          !isForBackfill
+              && catalog.streams().stream()
+                  .anyMatch(stream -> stream.hasActiveLookups() || stream.reference() != null);
     }
     return hasLookups || !heldWrites.isEmpty();
   }
@@ -129,13 +131,22 @@ final class LookupGate {
     Catalog catalog = context.routing().getTable().catalog();
     // The key may be in a field that the stream has gained. Only the operation may add records.
     EncodedEvent current = encoder.encodeAgain(event);
-    StreamSchema stream = current.findStreamWithMissingLookup(catalog);
+    StreamSchema stream =
+        current.awaitsReference() && current.matchesCatalog(catalog)
+            ? current.findStream(catalog)
+            : current.findStreamWithMissingLookup(catalog);
     if (stream == null) {
       return event;
     }
     LookupValues values = Objects.requireNonNullElseGet(event.getLookupValues(), LookupValues::new);
-    task.addEvent(current, stream, values);
-    return event.withLookupValues(values);
+    EncodedEvent result = event.withLookupValues(values);
+    if (current.awaitsReference()) {
+      // A lookup's key can be a copied field.
+      task.addReference(current, stream, values, () -> addEvent(result, task));
+    } else {
+      task.addEvent(current, stream, values);
+    }
+    return result;
   }
 
   /**

@@ -35,6 +35,7 @@ final class LookupReads {
 
   private final Scheduler scheduler;
   private final Reader reader;
+  private final ReferenceSearches searches;
   private final Map<String, SourceQueue> queuesByName = new HashMap<>();
 
   /** See {@link RoutingCore#read}. */
@@ -98,9 +99,14 @@ final class LookupReads {
     }
   }
 
-  LookupReads(Scheduler scheduler, Reader reader) {
+  LookupReads(Scheduler scheduler, Reader reader, ReferenceSearches searches) {
     this.scheduler = scheduler;
     this.reader = reader;
+    this.searches = searches;
+  }
+
+  ReferenceSearches getSearches() {
+    return searches;
   }
 
   /** Reads a key together with those of the other writes of this poll. */

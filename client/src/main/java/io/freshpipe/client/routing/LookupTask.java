@@ -13,8 +13,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link LookupValues} that some events lack. See journal/lookups.md. */
@@ -28,6 +30,7 @@ final class LookupTask {
   private final Runnable callback;
   private final Scheduler.Timer endTimer;
   private final List<FieldLookup> lookups = new ArrayList<>();
+  private final Set<ReferenceSearches.Search> searches = new LinkedHashSet<>();
   private int pendingCount;
   private boolean isEnded;
 
@@ -175,12 +178,40 @@ final class LookupTask {
         values.putSkipped(field.name());
         continue;
       }
-      if (pendingCount++ == 0 && deadline != NO_DEADLINE) {
-        endTimer.scheduleAt(deadline);
-      }
+      countPendingStep();
       FieldLookup fieldLookup = new FieldLookup(lookup, field, values);
       lookups.add(fieldLookup);
       fieldLookup.readKeys(List.of(new String(key, StandardCharsets.UTF_8)));
+    }
+  }
+
+  /** Resolves the reference of {@code event}, and runs {@code nextStep} before the task can end. */
+  void addReference(
+      EncodedEvent event, StreamSchema stream, LookupValues values, Runnable nextStep) {
+    countPendingStep();
+    String key = RecordCursor.openRecord(event.getRecords().get(0).bytes()).decodeKey();
+    searches.add(
+        reads
+            .getSearches()
+            .startSearch(
+                stream,
+                key,
+                values,
+                () -> isEnded,
+                search -> {
+                  searches.remove(search);
+                  if (!isEnded) {
+                    nextStep.run();
+                    if (--pendingCount == 0) {
+                      endTask();
+                    }
+                  }
+                }));
+  }
+
+  private void countPendingStep() {
+    if (pendingCount++ == 0 && deadline != NO_DEADLINE) {
+      endTimer.scheduleAt(deadline);
     }
   }
 
@@ -194,6 +225,7 @@ final class LookupTask {
         .filter(lookup -> !lookup.isDone)
         .map(lookup -> lookup.describeError(lookup.lastError))
         .findFirst()
+        .or(() -> searches.stream().findFirst().map(ReferenceSearches.Search::describeWait))
         .orElse("");
   }
 
@@ -212,6 +244,9 @@ final class LookupTask {
       if (!lookup.isDone) {
         lookup.failLookup(lookup.lastError + "; half of the decision's timeout has passed");
       }
+    }
+    if (!isEnded) {
+      endTask();
     }
   }
 

@@ -126,7 +126,8 @@ public final class RoutingCore {
             new DecisionAdmission(),
             new OffsetChecker(scheduler, pool, routing));
     encoder = new EventEncoder(routing::findTable, routing::getClusterTimeMillis);
-    LookupReads lookupReads = new LookupReads(scheduler, this::read);
+    LookupReads lookupReads =
+        new LookupReads(scheduler, this::read, new ReferenceSearches(context, random));
     liveWrites =
         new WriteRouter(context, WriteRouter.LIVE, encoder, lookupReads, config.maxLinger());
     liveWrites.enableRelays(new RelayGroups(context, random));

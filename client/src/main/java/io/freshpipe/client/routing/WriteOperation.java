@@ -443,7 +443,11 @@ final class WriteOperation {
     int start = 0;
     for (EncodedEvent event : events) {
       int end = start + event.getRecords().size();
-      if (event.matchesCatalog(table.catalog())) {
+      if (event.awaitsReference() && event.matchesCatalog(table.catalog())) {
+        records
+            .get(start)
+            .fail("the event was not sent, since its reference was not resolved in time", false);
+      } else if (event.matchesCatalog(table.catalog())) {
         sink.accept(records.subList(start, end));
       } else {
         records

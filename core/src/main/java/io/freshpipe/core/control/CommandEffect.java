@@ -188,7 +188,7 @@ record CommandEffect(
         && applied.catalog().streams().stream().anyMatch(StreamExtensions::hasExtension)) {
       return changeNothing(
           Status.CONFLICT,
-          "tables and lookups need every node on 0.5.0 or later; run 'freshpipe finalize-upgrade' first");
+          "tables, lookups, references and window_time_field need every node on 0.5.0 or later; run 'freshpipe finalize-upgrade' first");
     }
     String excludedName = new NamePatterns(apply.allowedNames()).findExcludedName(catalog, applied);
     if (excludedName != null) {
@@ -311,6 +311,13 @@ record CommandEffect(
     StreamSchema stream = catalog.findStream(name);
     if (stream == null) {
       return changeNothing(Status.BAD_REQUEST, "stream " + name + " does not exist");
+    }
+    for (StreamSchema other : catalog.streams()) {
+      if (other.reference() != null && other.reference().stream().equals(name)) {
+        return changeNothing(
+            Status.CONFLICT,
+            "stream %s refers to stream %s; drop it first".formatted(other.name(), name));
+      }
     }
     List<String> readers =
         catalog.views().stream()

@@ -68,6 +68,7 @@ final class RecordProjector {
   /** Returns whether the inputs fit in a mask, and no event's computed strings can be dropped. */
   static boolean canProject(StreamPlan stream) {
     return stream.table == null
+        && stream.windowTimeIndex < 0
         && stream.inputs.length <= Long.SIZE
         && stream.operands.length * CompiledExpression.MAX_COMPUTED_STRING_BYTES
             <= StreamProjector.MAX_EVENT_STRING_BYTES;

@@ -6,6 +6,7 @@ import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.LegacyOrder;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.TableSchema;
+import io.freshpipe.protocol.record.FieldValues;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -32,6 +33,9 @@ final class StreamPlan {
 
   /** If present, the only operand is the record's entry in {@link TableRows}. */
   final @Nullable TableSchema table;
+
+  /** The field whose time chooses an event's bucket, or -1. */
+  final int windowTimeIndex;
 
   private final List<StreamSchema.Field> fields;
 
@@ -74,6 +78,13 @@ final class StreamPlan {
     streamId = schema.id();
     table = schema.table();
     fields = schema.fields();
+    windowTimeIndex =
+        schema.windowTimeField() == null
+            ? -1
+            : fields.stream()
+                .map(StreamSchema.Field::name)
+                .toList()
+                .indexOf(schema.windowTimeField());
     this.index = index;
     this.operands = operands.toArray(Operand[]::new);
     this.groupParts = groupParts;
@@ -115,6 +126,17 @@ final class StreamPlan {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns the time that chooses the event's bucket. It is never after the event time, so history
+   * that is skipped by that time cannot affect a window.
+   */
+  long computeWindowTime(FieldValues event) {
+    long eventTime = event.getTimeMillis();
+    return windowTimeIndex < 0 || event.isNull(windowTimeIndex)
+        ? eventTime
+        : Math.min(eventTime, Math.max(0, event.getLong(windowTimeIndex)));
   }
 
   /** Returns the heap of one update in a {@link StreamProjector} and its {@link Updates}. */

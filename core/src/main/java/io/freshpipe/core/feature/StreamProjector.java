@@ -46,8 +46,11 @@ final class StreamProjector {
   private final long expiredEndTime;
   private @Nullable RecordBlock block;
   private long evictionTime;
-  // That of the current event, unless the updates are a block's.
+  // Those of the current event, unless the updates are a block's.
   private long eventLogAppendTime;
+  private long ownEventTime;
+  // The times that choose the buckets of the block's records.
+  private long[] windowTimes = {};
   private boolean isBlockProjected;
   private int projectedEnd;
   private int remainingStringBytes;
@@ -79,7 +82,8 @@ final class StreamProjector {
     remainingStringBytes = MAX_EVENT_STRING_BYTES;
     evictionTime = newEvictionTime;
     hasError = false;
-    long eventTime = event.getTimeMillis();
+    long eventTime = stream.computeWindowTime(event);
+    ownEventTime = event.getTimeMillis();
     long age = Window.computeAge(eventTime, evictionTime);
     eventLogAppendTime = event.getLogAppendTimeMillis();
     isBlockProjected = false;
@@ -88,7 +92,7 @@ final class StreamProjector {
     if (event.isCapped()) {
       setOrderCap(0, event);
     }
-    if (!stream.legacyOrder.isEvent(event.getKind(), eventTime)) {
+    if (!stream.legacyOrder.isEvent(event.getKind(), ownEventTime)) {
       clearUpdate(0);
       return;
     }
@@ -156,6 +160,7 @@ final class StreamProjector {
     }
     updates.minEventTime = newBlock.getMinEventTime();
     updates.maxEventTime = newBlock.getMaxEventTime();
+    windowTimes = stream.windowTimeIndex < 0 ? times : applyWindowTimes(newBlock);
     updates.maxStringBytes = 0;
     Arrays.fill(updates.entryIndexes, null);
     System.arraycopy(ownValues, 0, updates.values, 0, ownValues.length);
@@ -191,7 +196,7 @@ final class StreamProjector {
       RecordBlock records = Objects.requireNonNull(block);
       projectedEnd =
           computedOperands.isEmpty() ? records.getRecordCount() : evaluateStrings(records, start);
-      computePresence(records.getEventTimes(), start, projectedEnd);
+      computePresence(windowTimes, start, projectedEnd);
       for (int i = aliases.nextSetBit(start);
           i >= 0 && i < projectedEnd;
           i = aliases.nextSetBit(i + 1)) {
@@ -205,6 +210,16 @@ final class StreamProjector {
       }
     }
     return Math.min(end, projectedEnd);
+  }
+
+  private long[] applyWindowTimes(RecordBlock records) {
+    long[] times = new long[records.getRecordCount()];
+    for (int i = 0; i < times.length; i++) {
+      times[i] = stream.computeWindowTime(records.selectRecord(i));
+      updates.ranks[i] = Updates.computeRank(times[i], Updates.isBackfill(updates.ranks[i]));
+      updates.minEventTime = Math.min(updates.minEventTime, times[i]);
+    }
+    return times;
   }
 
   private void setOrderCap(int update, FieldValues cappedRecord) {
@@ -234,7 +249,9 @@ final class StreamProjector {
         && input
             .expiredRecords()
             .containsRecord(
-                eventTime,
+                isBlockProjected
+                    ? Objects.requireNonNull(block).getEventTimes()[update]
+                    : ownEventTime,
                 isBlockProjected
                     ? Objects.requireNonNull(block).getLogAppendTime(update)
                     : eventLogAppendTime);

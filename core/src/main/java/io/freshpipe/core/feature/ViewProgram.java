@@ -128,16 +128,23 @@ public final class ViewProgram {
       return IntStream.range(0, TableSchema.MAX_FIELD_COUNT).toArray();
     }
     long minAge = Window.computeAge(maxEventTime, evictionTime);
-    return Arrays.stream(streams)
-        .filter(stream -> stream.streamId == streamId)
-        .flatMap(
-            stream ->
-                Stream.concat(
-                    stream.groupParts.stream(),
-                    Arrays.stream(stream.operands)
-                        .filter(operand -> minAge <= operand.maxAge())
-                        .map(StreamPlan.Operand::expression)))
-        .flatMapToInt(expression -> Arrays.stream(expression.getInputIndexes()))
+    IntStream inputIndexes =
+        Arrays.stream(streams)
+            .filter(stream -> stream.streamId == streamId)
+            .flatMap(
+                stream ->
+                    Stream.concat(
+                        stream.groupParts.stream(),
+                        Arrays.stream(stream.operands)
+                            .filter(operand -> minAge <= operand.maxAge())
+                            .map(StreamPlan.Operand::expression)))
+            .flatMapToInt(expression -> Arrays.stream(expression.getInputIndexes()));
+    StreamPlan plan = findStream(streamId);
+    return IntStream.concat(
+            inputIndexes,
+            plan == null || plan.windowTimeIndex < 0
+                ? IntStream.empty()
+                : IntStream.of(plan.windowTimeIndex))
         .distinct()
         .sorted()
         .toArray();
@@ -165,7 +172,8 @@ public final class ViewProgram {
    */
   public boolean areTimesEquivalent(int streamId, long minTime, long maxTime, long evictionTime) {
     StreamPlan stream = Objects.requireNonNull(findStream(streamId));
-    if (stream.groupParts.stream().anyMatch(part -> part.getPlainInputIndex() < 0)) {
+    if (stream.windowTimeIndex >= 0
+        || stream.groupParts.stream().anyMatch(part -> part.getPlainInputIndex() < 0)) {
       return false;
     }
     for (int i = 0; i < extensions.size(); i++) {

@@ -26,6 +26,8 @@ final class DecodedColumn {
   /** Whether any value has {@link SegmentFormat#KEY_TAG}. */
   boolean hasKeyTags;
 
+  int decodedCount;
+
   private byte[] page = contents;
   private byte[] text = contents;
   private ColumnEncoding encoding = ColumnEncoding.NUMBERS;
@@ -65,6 +67,7 @@ final class DecodedColumn {
     hasEntryIndexes = false;
     ByteReader reader = new ByteReader(page);
     int valueCount = reader.readVarInt();
+    decodedCount = valueCount;
     int commonTag = reader.readByte();
     encoding = reader.readCode(ColumnEncoding.CONSTANTS);
     if (hasPlanes()) {

@@ -21,7 +21,7 @@ public final class FieldHasher {
    * Omits the looked-up fields of {@code stream}, in which a retry may differ without a conflict.
    */
   public static int hashFields(RecordCursor record, @Nullable StreamSchema stream) {
-    if (stream != null && !stream.getLookups().isEmpty()) {
+    if (stream != null && (!stream.getLookups().isEmpty() || stream.reference() != null)) {
       return new FieldHasher().hashStoredFields(record, stream);
     }
     int start = record.getEventIdStart() + record.getEventIdLength() + Long.BYTES;
@@ -48,7 +48,7 @@ public final class FieldHasher {
                     record,
                     record.getFieldCount(),
                     field ->
-                        clearedFields.get(field) || stream.isLookedUp(field)
+                        clearedFields.get(field) || stream.isFilled(field)
                             ? ValueTag.NULL
                             : record.getTag(field)));
       }
@@ -65,7 +65,7 @@ public final class FieldHasher {
     return hashValues(
         record,
         record.getFieldCount(),
-        field -> stream != null && stream.isLookedUp(field) ? ValueTag.NULL : record.getTag(field));
+        field -> stream != null && stream.isFilled(field) ? ValueTag.NULL : record.getTag(field));
   }
 
   private int hashValues(FieldValues record, int fieldCount, IntUnaryOperator getTag) {

@@ -1,6 +1,9 @@
 package io.freshpipe.core.history;
 
+import java.io.IOException;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Contiguous offsets that one segment supplies. Immutable, so any thread may use it. */
@@ -86,6 +89,13 @@ public final class SegmentRange {
       int streamId, int entityId, int[] fieldIndexes, long minEventTime) {
     long sectionId = SegmentFormat.computeSectionId(streamId, entityId);
     return new SegmentScanner(this, sectionId, fieldIndexes, false, minEventTime);
+  }
+
+  /** Returns those of {@code keys} that the whole segment has. Their section must exist. */
+  public NavigableSet<byte[]> findStoredKeys(int streamId, int entityId, NavigableSet<byte[]> keys)
+      throws IOException {
+    return KeySearch.findStoredKeys(
+        segment, Objects.requireNonNull(findSection(streamId, entityId)), keys);
   }
 
   private @Nullable SectionSummary findSection(int streamId, int entityId) {

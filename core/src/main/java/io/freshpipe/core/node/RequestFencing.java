@@ -27,6 +27,11 @@ final class RequestFencing {
           context.createFailure(request, ErrorCode.UNAVAILABLE, metadataFailure);
       case Request.Write write when !write.historyId().equals(context.getLocalHistory().getId()) ->
           refuseHistory(context, write);
+      case Request.Write write when skipsReference(context.getCatalog(), write) ->
+          context.createFailure(
+              write,
+              ErrorCode.INVALID_REQUEST,
+              "a stream with a reference needs a Java client of 0.5.0 or later");
       case Request.Write write when hasForeignStream(context, write) ->
           context.createFailure(
               write,
@@ -53,6 +58,20 @@ final class RequestFencing {
         "the client has another history id than node "
             + context.getNodeId()
             + ", as after a restart or restore of all nodes");
+  }
+
+  private static boolean skipsReference(Catalog catalog, Request.Write write) {
+    for (StreamFingerprint fingerprint : write.streams()) {
+      StreamSchema stream = catalog.findStream(fingerprint.streamId());
+      if (stream != null
+          && stream.reference() != null
+          && stream.fields().size() >= fingerprint.fieldCount()
+          && fingerprint.equals(
+              StreamFingerprint.of(stream.withReference(null), fingerprint.fieldCount()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean hasForeignStream(ShardContext context, Request.Write write) {

@@ -110,6 +110,7 @@ public final class Shard {
         new ScanService(
             context,
             views.getPrograms(),
+            context.getSourceWatermarks(),
             context.getServices().getHeapBudget(),
             context.getRowStores().getMemory().getMaxRowBytes());
     monitor =

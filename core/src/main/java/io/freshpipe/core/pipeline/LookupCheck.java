@@ -9,6 +9,7 @@ import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.Lookup;
 import io.freshpipe.protocol.catalog.Lookup.Source;
+import io.freshpipe.protocol.catalog.StreamReference;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.TableSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
@@ -54,9 +55,16 @@ public final class LookupCheck {
     this.lookup = lookup;
   }
 
-  /** Throws {@link PipelineException}, which names the stream, if a lookup cannot work. */
+  /**
+   * Throws {@link PipelineException}, which names the stream, if a lookup or a reference cannot
+   * work.
+   */
   public static void checkLookups(Catalog catalog) {
     for (StreamSchema stream : catalog.streams()) {
+      StreamReference reference = stream.reference();
+      if (reference != null) {
+        ReferenceCompiler.checkReference(stream, reference, catalog);
+      }
       for (Lookup lookup : stream.listActiveLookups()) {
         new LookupCheck(catalog, stream, lookup).checkLookup();
       }
@@ -144,12 +152,16 @@ public final class LookupCheck {
     if (!visitedIds.add(reader.id())) {
       return false;
     }
-    return lookups.stream()
-        .flatMap(each -> each.listSources().stream())
-        .flatMap(
-            source -> Stream.ofNullable(catalog.findView(source.name(), Catalog.ACTIVE_VERSION)))
-        .flatMap(view -> view.definition().features().stream())
-        .map(this::getStream)
+    StreamReference reference = visitedIds.size() == 1 ? null : reader.reference();
+    return Stream.concat(
+            Stream.ofNullable(reference).map(each -> catalog.requireStream(each.stream())),
+            lookups.stream()
+                .flatMap(each -> each.listSources().stream())
+                .flatMap(
+                    source ->
+                        Stream.ofNullable(catalog.findView(source.name(), Catalog.ACTIVE_VERSION)))
+                .flatMap(view -> view.definition().features().stream())
+                .map(this::getStream))
         .anyMatch(
             other ->
                 other.id() == stream.id()

@@ -1,7 +1,6 @@
 package io.freshpipe.core.pipeline;
 
 import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.catalog.Lookup;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import java.util.Arrays;
@@ -78,11 +77,7 @@ public final class NamePatterns {
   }
 
   private static Stream<String> listNames(StreamSchema stream) {
-    return Stream.concat(
-        Stream.of(stream.name()),
-        stream.listActiveLookups().stream()
-            .flatMap(lookup -> lookup.listSources().stream())
-            .map(Lookup.Source::name));
+    return Stream.concat(Stream.of(stream.name()), stream.listReadNames().stream());
   }
 
   private static Stream<String> listNames(ViewDefinition view, Catalog catalog) {

@@ -15,6 +15,7 @@ import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -75,7 +76,8 @@ public final class PipelineCompiler {
                 .forEach(table -> diagnostics.runStep(() -> applyTable(table))));
     diagnostics.runStep(
         () ->
-            file.readEntries("streams", MAX_STREAMS)
+            file.readEntries("streams", MAX_STREAMS).stream()
+                .sorted(Comparator.comparing(ReferenceCompiler::hasReference))
                 .forEach(stream -> diagnostics.runStep(() -> applyStream(stream))));
     // Views are checked against valid streams only, so that one error is not reported many times.
     diagnostics.throwIfFailed();

@@ -1,9 +1,11 @@
 package io.freshpipe.core.pipeline;
 
+import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.LaterChanges;
 import io.freshpipe.protocol.catalog.Lookup;
+import io.freshpipe.protocol.catalog.StreamReference;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamTopic;
 import io.freshpipe.protocol.catalog.TableSchema;
@@ -67,7 +69,7 @@ public final class PipelineFormatter {
         mapByName(
             streamsByIsTable.getOrDefault(false, List.of()),
             StreamSchema::name,
-            PipelineFormatter::describeStream));
+            stream -> describeStream(stream, catalog)));
     putUnless(
         file,
         "views",
@@ -80,7 +82,7 @@ public final class PipelineFormatter {
         .dumpToString(file);
   }
 
-  private static Object describeStream(StreamSchema stream) {
+  private static Object describeStream(StreamSchema stream, Catalog catalog) {
     StreamTopic topic = stream.getTopic();
     List<String> sources = new ArrayList<>(stream.sources());
     sources.remove(topic.getSourceName());
@@ -102,12 +104,37 @@ public final class PipelineFormatter {
             lookup -> stream.fields().get(lookup.fieldIndex()).name(),
             PipelineFormatter::describeLookup),
         Map.of());
+    StreamReference reference = stream.reference();
+    if (reference != null) {
+      keys.put("reference", describeReference(stream, reference, catalog));
+    }
+    putUnless(
+        keys, "window_time_field", Objects.requireNonNullElse(stream.windowTimeField(), ""), "");
     putUnless(keys, "event_id_field", stream.eventIdField(), "event_id");
     putUnless(keys, "event_time_field", stream.eventTimeField(), "event_time");
     putUnless(keys, "sources", sources, List.of());
     putUnless(keys, "on_invalid", stream.rejectsInvalidBatch() ? "reject_batch" : "", "");
     putUnless(keys, "on_unknown_field", stream.rejectsUnknownFields() ? "reject" : "", "");
     putUnless(keys, "topic", describeTopic(topic), Map.of());
+    return keys;
+  }
+
+  private static Object describeReference(
+      StreamSchema stream, StreamReference reference, Catalog catalog) {
+    StreamSchema target = catalog.requireStream(reference.stream());
+    Map<String, Object> keys = new LinkedHashMap<>();
+    keys.put("stream", target.name());
+    keys.put("entity", Objects.requireNonNull(target.findKey(reference.entityId())).entity());
+    keys.put("key", stream.fields().get(reference.keyFieldIndex()).name());
+    keys.put(
+        "fields",
+        mapByName(
+            reference.copies(),
+            copy -> stream.fields().get(copy.fieldIndex()).name(),
+            copy ->
+                copy.sourceIndex() == StreamReference.Copy.EVENT_TIME
+                    ? ViewScopes.EVENT_TIME
+                    : target.fields().get(copy.sourceIndex()).name()));
     return keys;
   }
 

@@ -59,6 +59,8 @@ final class StreamCompiler {
             "fields",
             "keys",
             "lookups",
+            "reference",
+            "window_time_field",
             "event_id_field",
             "event_time_field",
             "sources",
@@ -125,11 +127,14 @@ final class StreamCompiler {
             existing == null ? null : existing.retentionSuspension(),
             existing != null && existing.hasLoweredHorizon(),
             null,
-            existing == null ? null : existing.lookups());
+            existing == null ? null : existing.lookups(),
+            existing == null ? null : existing.reference(),
+            existing == null ? null : existing.windowTimeField());
     if (hasValidFields) {
       stream =
           new LookupCompiler(stream, existing == null ? 0 : existing.fields().size())
               .compile(section);
+      stream = new ReferenceCompiler(catalog, stream).compile(section);
     }
     YamlValue retention = section.findValue("retention");
     return retention == null

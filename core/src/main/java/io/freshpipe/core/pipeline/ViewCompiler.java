@@ -176,6 +176,16 @@ final class ViewCompiler {
     StreamSchema stream = resolveStream(feature.getValue("stream"), entity);
     FeatureFunction function =
         feature.getValue("function").readEnum("function", FeatureFunction.values());
+    if (stream.windowTimeField() != null
+        && function != FeatureFunction.COUNT
+        && function != FeatureFunction.SUM) {
+      throw feature
+          .getValue("function")
+          .createError(
+              "stream "
+                  + stream.name()
+                  + " has a window_time_field, which allows only count and sum");
+    }
     Scope scope = ViewScopes.createStreamScope(stream);
     YamlValue value = feature.findValue("value");
     YamlValue where = feature.findValue("where");

@@ -160,6 +160,15 @@ final class YamlValue {
         .toList();
   }
 
+  boolean hasEntry(String name) {
+    return node instanceof MappingNode mapping
+        && mapping.getValue().stream()
+            .anyMatch(
+                tuple ->
+                    tuple.getKeyNode() instanceof ScalarNode scalar
+                        && scalar.getValue().equals(name));
+  }
+
   /** Returns a mapping's values in file order. A key with no value is an empty mapping. */
   List<YamlValue> readEntries(int maxSize) {
     if (node instanceof ScalarNode scalar && scalar.getValue().isEmpty()) {

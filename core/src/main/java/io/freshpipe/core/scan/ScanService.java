@@ -1,6 +1,9 @@
 package io.freshpipe.core.scan;
 
+import io.freshpipe.core.freshness.SourceInstant;
+import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.history.HistorySnapshot;
+import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.core.migration.CatalogMigration;
 import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.partition.PartitionLog;
@@ -61,15 +64,24 @@ public final class ScanService {
 
   private static final int MIN_SCAN_COUNT = 4;
 
+  /** Beyond this many open scans, a search for references too needs free heap in their share. */
+  private static final int MAX_OPEN_SEARCH_COUNT = 64;
+
   private final PartitionHost host;
   private final ViewPrograms programs;
+  private final SourceWatermarks sources;
   private final HeapBudget.Account heap;
   private final HeapBudget.Account largeKeyHeap;
   private final PartitionScan.Limits limits;
   private final Map<Long, OpenScan> scansById = new HashMap<>();
 
   public ScanService(
-      PartitionHost host, ViewPrograms programs, HeapBudget heapBudget, long maxRowBytes) {
+      PartitionHost host,
+      ViewPrograms programs,
+      SourceWatermarks sources,
+      HeapBudget heapBudget,
+      long maxRowBytes) {
+    this.sources = sources;
     this.host = host;
     this.programs = programs;
     heap = heapBudget.getAccount(HeapShare.HISTORY_SCANS);
@@ -89,7 +101,11 @@ public final class ScanService {
       OpenScan opened = new OpenScan(request);
       // Exports can hold the whole share for hours, and such a scan fills little of its buffers.
       boolean isExempt =
-          !opened.needsSlack && scansById.values().stream().allMatch(other -> other.needsSlack);
+          opened.isSearch
+              ? scansById.size() < MAX_OPEN_SEARCH_COUNT
+              : !opened.needsSlack
+                  && scansById.values().stream()
+                      .allMatch(other -> other.needsSlack || other.isSearch);
       if (!isExempt
           && heap.getUsedBytes() > 0
           && heap.getUsedBytes() + scanBytes > heap.computeLimitBytes()) {
@@ -126,7 +142,7 @@ public final class ScanService {
       ToIntFunction<OpenScan> getValue, BinaryOperator<Integer> mergeValues) {
     Map<String, Integer> values = new TreeMap<>();
     for (OpenScan scan : scansById.values()) {
-      if (scan.task != null) {
+      if (scan.task != null && !scan.isSearch) {
         values.merge(
             scan.task.description + (scan.task.reservation.isWaiting() ? ", waiting for heap" : ""),
             getValue.applyAsInt(scan),
@@ -153,7 +169,9 @@ public final class ScanService {
   }
 
   private long computeScanBytes(Request.Scan request) {
-    return BUFFERS_PER_SCAN * limits.bufferBytes()
+    return (ScanQuery.selectsReferences(request.query())
+            ? PAGE_BYTES
+            : BUFFERS_PER_SCAN * limits.bufferBytes())
         + HEAP_BYTES_PER_QUERY_BYTE * request.query().length;
   }
 
@@ -200,6 +218,22 @@ public final class ScanService {
         host.getSplit().getServedKeys(log.getGroup().getGroupId()));
   }
 
+  private long computeSourceLagMillis(int streamId, int entityId, PartitionLog log) {
+    SourceWatermarks.OldestSource oldest =
+        sources.findOldestSource(
+            entityId,
+            id -> id == streamId,
+            host.getCatalog(),
+            log.getGroup().getGroupId(),
+            log.getMark().watermark().proofNanos());
+    long nowNanos = host.getNowNanos();
+    SourceInstant now =
+        new SourceInstant(nowNanos, nowNanos, host.getClusterClock().getUpperTimeMillis());
+    return oldest == null
+        ? 0
+        : 1 + TimeUnit.NANOSECONDS.toMillis(oldest.instant().computeAgeNanos(now));
+  }
+
   /** An erasure's command waits for such a scan, which reads little. */
   private static boolean readsNewestEventsOfKey(byte[] encodedQuery, long timeMillis) {
     if (encodedQuery.length > MAX_KEY_QUERY_BYTES || timeMillis == 0) {
@@ -220,6 +254,8 @@ public final class ScanService {
   private final class OpenScan {
     private final Request.Scan request;
     private final boolean needsSlack;
+    // A write waits for a search for references.
+    private final boolean isSearch;
     private final long openNanos = host.getNowNanos();
     private long pollNanos;
     private long lastSlackNanos = openNanos;
@@ -231,10 +267,12 @@ public final class ScanService {
 
     OpenScan(Request.Scan request) {
       this.request = request;
+      isSearch = ScanQuery.selectsReferences(request.query());
       // Only a node with an object store has workers for STORE_REQUEST.
       needsSlack =
-          host.getRuntime().objectStorage() == null
-              || !readsNewestEventsOfKey(request.query(), host.getTrustedTimeMillis());
+          !isSearch
+              && (host.getRuntime().objectStorage() == null
+                  || !readsNewestEventsOfKey(request.query(), host.getTrustedTimeMillis()));
     }
 
     Response takePage(Request.Scan poll, PartitionLog log) {
@@ -260,6 +298,9 @@ public final class ScanService {
                 : tryPinSnapshot(log, openNanos);
         if (snapshot != null) {
           task = new PageTask(request, snapshot, limits, new LargeKeyReservation(largeKeyHeap));
+          if (isSearch) {
+            prepareSearch(task, log);
+          }
           startPage(task);
         } else {
           hasEnded = pollNanos - openNanos > PROOF_TIMEOUT_NANOS;
@@ -305,11 +346,39 @@ public final class ScanService {
       }
     }
 
+    /** Reads what a search needs of the loop's state, as of its snapshot. */
+    private void prepareSearch(PageTask pageTask, PartitionLog log) {
+      try {
+        pageTask.search =
+            new ReferenceSearch(
+                ScanQuery.decode(request.query()),
+                pageTask.snapshot,
+                host.getTrustedTimeMillis(),
+                (streamId, entityId) -> computeSourceLagMillis(streamId, entityId, log));
+      } catch (MalformedDataException e) {
+        failure = e;
+      }
+    }
+
+    private WorkClass selectWorkClass(PageTask pageTask) {
+      if (needsSlack) {
+        return WorkClass.REPLAY;
+      }
+      return (isSearch
+                  && pageTask.snapshot.ranges().stream().noneMatch(SegmentRange::needsObjectStore))
+              || host.getRuntime().objectStorage() == null
+          ? WorkClass.LIVE
+          : WorkClass.STORE_REQUEST;
+    }
+
     private void startPage(PageTask pageTask) {
+      if (failure != null) {
+        return;
+      }
       handle =
           host.getScheduler()
               .submitTask(
-                  needsSlack ? WorkClass.REPLAY : WorkClass.STORE_REQUEST,
+                  selectWorkClass(pageTask),
                   JOB_ID,
                   pageTask,
                   result -> page = result,
@@ -324,6 +393,7 @@ public final class ScanService {
     private final PartitionScan.Limits limits;
     private final LargeKeyReservation reservation;
     private @Nullable PartitionScan scan;
+    private @Nullable ReferenceSearch search;
     private volatile boolean hasStarted;
     private volatile String description = "waiting for slack";
 
@@ -355,6 +425,9 @@ public final class ScanService {
 
     private PartitionScan.@Nullable Page runScanSlice() throws IOException {
       hasStarted = true;
+      if (search != null) {
+        return search.runSlice();
+      }
       if (scan == null) {
         ScanQuery query = ScanQuery.decode(request.query());
         if (query.kind() == ScanQuery.Kind.LAST_ERASURE) {

@@ -27,6 +27,8 @@ public record Erasure(
     long surrogate,
     long fingerprintHash,
     @Nullable FoldedKey foldedKey) {
+  private static final String SURROGATE_PREFIX = "erased-";
+
   /**
    * An erasure's time is this far from both its request and its reply, since nodes' cluster times
    * differ. The metadata leader waits for a larger difference.
@@ -73,7 +75,14 @@ public record Erasure(
 
   /** Returns the surrogate of a string field. */
   public String formatSurrogate() {
-    return "erased-" + HexFormat.of().toHexDigits(surrogate);
+    return SURROGATE_PREFIX + HexFormat.of().toHexDigits(surrogate);
+  }
+
+  /** Returns whether a field's value is the surrogate, as a long or a string. */
+  public boolean isSurrogate(@Nullable Object value) {
+    return value instanceof String text
+        ? text.startsWith(SURROGATE_PREFIX) && text.equals(formatSurrogate())
+        : value instanceof Long number && number == surrogate;
   }
 
   Erasure withId(long newId) {

@@ -14,11 +14,16 @@ import java.util.Map;
 public final class StreamExtensions {
   private static final int TABLE_TAG = 1;
   private static final int LOOKUPS_TAG = 2;
+  private static final int REFERENCE_TAG = 3;
+  private static final int WINDOW_TIME_TAG = 4;
 
   private StreamExtensions() {}
 
   public static boolean hasExtension(StreamSchema stream) {
-    return stream.isTable() || !stream.getLookups().isEmpty();
+    return stream.isTable()
+        || !stream.getLookups().isEmpty()
+        || stream.reference() != null
+        || stream.windowTimeField() != null;
   }
 
   public static void writeExtensions(List<StreamSchema> streams, ByteWriter output) {
@@ -59,13 +64,27 @@ public final class StreamExtensions {
           LOOKUPS_TAG,
           () -> output.writeList(stream.getLookups(), lookup -> lookup.writeTo(output)));
     }
+    StreamReference reference = stream.reference();
+    if (reference != null) {
+      output.writeField(REFERENCE_TAG, () -> reference.writeTo(output));
+    }
+    String timeField = stream.windowTimeField();
+    if (timeField != null) {
+      output.writeField(WINDOW_TIME_TAG, () -> output.writeString(timeField));
+    }
   }
 
   private static StreamSchema readFields(StreamSchema stream, ByteReader input) {
     StreamSchema extended =
         input.seekField(TABLE_TAG) ? stream.withTable(new TableSchema(input.readVarInt())) : stream;
-    return input.seekField(LOOKUPS_TAG)
-        ? extended.withLookups(input.readList(() -> Lookup.readFrom(input)))
+    if (input.seekField(LOOKUPS_TAG)) {
+      extended = extended.withLookups(input.readList(() -> Lookup.readFrom(input)));
+    }
+    if (input.seekField(REFERENCE_TAG)) {
+      extended = extended.withReference(StreamReference.readFrom(input));
+    }
+    return input.seekField(WINDOW_TIME_TAG)
+        ? extended.withWindowTimeField(input.readString())
         : extended;
   }
 }

@@ -3,6 +3,7 @@ package io.freshpipe.protocol.catalog;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  *     does not show the stream's age
  * @param table null unless the stream is a table's, which needs feature level 5
  * @param lookups null if there is none. They need feature level 5
+ * @param reference null if there is none. It needs feature level 5
+ * @param windowTimeField null if the event time chooses the bucket. It needs feature level 5
  */
 public record StreamSchema(
     int id,
@@ -48,7 +51,9 @@ public record StreamSchema(
     @Nullable RetentionSuspension retentionSuspension,
     boolean hasLoweredHorizon,
     @Nullable TableSchema table,
-    @Nullable List<Lookup> lookups) {
+    @Nullable List<Lookup> lookups,
+    @Nullable StreamReference reference,
+    @Nullable String windowTimeField) {
   public StreamSchema {
     lookups = lookups == null || lookups.isEmpty() ? null : List.copyOf(lookups);
   }
@@ -82,6 +87,8 @@ public record StreamSchema(
         0,
         null,
         false,
+        null,
+        null,
         null,
         null);
   }
@@ -210,6 +217,33 @@ public record StreamSchema(
     Copy copy = new Copy(this);
     copy.lookups = newLookups;
     return copy.toSchema();
+  }
+
+  public StreamSchema withReference(@Nullable StreamReference newReference) {
+    Copy copy = new Copy(this);
+    copy.reference = newReference;
+    return copy.toSchema();
+  }
+
+  public StreamSchema withWindowTimeField(String field) {
+    Copy copy = new Copy(this);
+    copy.windowTimeField = field;
+    return copy.toSchema();
+  }
+
+  /** Returns whether a lookup or the reference replaces a live event's own value of the field. */
+  public boolean isFilled(int fieldIndex) {
+    return isLookedUp(fieldIndex) || (reference != null && reference.fillsField(fieldIndex));
+  }
+
+  /** Returns the names of the tables, views and stream that a live write reads. */
+  public List<String> listReadNames() {
+    return Stream.concat(
+            listActiveLookups().stream()
+                .flatMap(lookup -> lookup.listSources().stream())
+                .map(Lookup.Source::name),
+            Stream.ofNullable(reference).map(StreamReference::stream))
+        .toList();
   }
 
   /** Returns the lookups, with the removed ones. */
@@ -503,6 +537,8 @@ public record StreamSchema(
     boolean hasLoweredHorizon;
     @Nullable TableSchema table;
     @Nullable List<Lookup> lookups;
+    @Nullable StreamReference reference;
+    @Nullable String windowTimeField;
 
     Copy(StreamSchema original) {
       this.original = original;
@@ -521,6 +557,8 @@ public record StreamSchema(
       hasLoweredHorizon = original.hasLoweredHorizon;
       table = original.table;
       lookups = original.lookups;
+      reference = original.reference;
+      windowTimeField = original.windowTimeField;
     }
 
     StreamSchema toSchema() {
@@ -544,7 +582,9 @@ public record StreamSchema(
           retentionSuspension,
           hasLoweredHorizon,
           table,
-          lookups);
+          lookups,
+          reference,
+          windowTimeField);
     }
   }
 }

@@ -39,7 +39,8 @@ public record StreamFingerprint(int streamId, int fieldCount, long hash) {
 
   /** Uses {@link String#hashCode}, which is specified and cached, since each write needs this. */
   private static long computeHash(StreamSchema stream, int keyCount, int fieldCount) {
-    long hash = stream.name().hashCode();
+    // A client that does not know of a reference would skip it.
+    long hash = stream.name().hashCode() + (stream.reference() == null ? 0L : 1L);
     for (int i = 0; i < keyCount; i++) {
       StreamSchema.KeyBinding key = stream.keys().get(i);
       hash = hash * MULTIPLIER + key.entity().hashCode();

@@ -12,7 +12,8 @@ public final class CopyTimes {
    */
   private static final long ROUNDED_LAG_MILLIS = RecordTimes.RESEND_WINDOW_MILLIS + 1000;
 
-  private static final long MAX_TIMELY_DELAY_MILLIS = 60_000;
+  /** An original with a longer delay is late. */
+  public static final long MAX_TIMELY_DELAY_MILLIS = 60_000;
 
   /** Exceeds the rounding, and the difference between two leaders' cluster times. */
   private static final long CLOCK_MARGIN_MILLIS = 3000;

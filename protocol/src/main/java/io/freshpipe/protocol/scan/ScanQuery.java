@@ -70,7 +70,14 @@ public record ScanQuery(
     /** The selected aliases that a rekey must copy. */
     ALIASES(7),
     /** One row, whose time is the id of the cluster's last erasure, or 0. */
-    LAST_ERASURE(8);
+    LAST_ERASURE(8),
+
+    /**
+     * For each of the lowest keys, a record with the values that the selected stream's reference
+     * copies from its newest event, or the offset 0. A row's time is the lag of the referenced
+     * stream's sources, in milliseconds.
+     */
+    REFERENCES(9);
 
     private final int code;
 
@@ -189,6 +196,11 @@ public record ScanQuery(
       filter.writeTo(output);
     }
     return output.toByteArray();
+  }
+
+  /** Returns whether an encoded query is a {@link Kind#REFERENCES} one. */
+  public static boolean selectsReferences(byte[] bytes) {
+    return bytes.length > 0 && bytes[0] == Kind.REFERENCES.getCode();
   }
 
   /** Throws {@link MalformedDataException} unless {@link #encode} wrote {@code bytes}. */

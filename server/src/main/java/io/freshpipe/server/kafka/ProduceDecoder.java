@@ -2,6 +2,7 @@ package io.freshpipe.server.kafka;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.LookupValues;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ProducerSequence;
@@ -13,6 +14,7 @@ import io.freshpipe.server.gateway.RequestMemory;
 import io.freshpipe.server.security.Principal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,6 +53,8 @@ final class ProduceDecoder {
   private final Map<TopicKey, List<Integer>> acceptedSchemaIds;
   private final List<ProduceResponseData> responses = new ArrayList<>();
   private final List<ProduceBatch> batches = new ArrayList<>();
+  // By the record of an event that awaits its reference.
+  private Map<ByteBuffer, LookupValues> referenceResults = new HashMap<>();
   private long decodedBytes;
   private long heapBytes;
   private @Nullable SchemaPendingException pendingSchema;
@@ -89,6 +93,11 @@ final class ProduceDecoder {
       }
     }
     return byteCount;
+  }
+
+  /** Makes the events invalid whose references the write of {@code earlier} did not find. */
+  void adoptReferenceResults(ProduceDecoder earlier) {
+    referenceResults = earlier.referenceResults;
   }
 
   /** Frees the decoded records, before the requests are decoded again. */
@@ -268,9 +277,20 @@ final class ProduceDecoder {
     }
   }
 
+  private EncodedEvent applyReferenceResult(EncodedEvent event) {
+    if (!event.awaitsReference()) {
+      return event;
+    }
+    LookupValues values =
+        referenceResults.computeIfAbsent(
+            ByteBuffer.wrap(event.getRecords().getFirst().bytes()), _ -> new LookupValues());
+    String refusal = values.getRefusal();
+    return refusal == null ? event.withLookupValues(values) : EncodedEvent.createInvalid(refusal);
+  }
+
   private void decodeRecord(ProduceBatch batch, KafkaRecord record) {
     ByteBuffer value = Objects.requireNonNull(record.value());
-    EncodedEvent event = decodeValue(batch.getSchema(), value);
+    EncodedEvent event = applyReferenceResult(decodeValue(batch.getSchema(), value));
     countBytes(EventHeap.estimateBytes(event));
     String reason = event.getError();
     if (reason == null) {

@@ -127,12 +127,24 @@ final class ProduceHandler {
         List<ProduceRequestData> requests,
         boolean isFirst,
         LongConsumer heapCounter) {
+      this(clientId, requests, isFirst, heapCounter, null);
+    }
+
+    Attempt(
+        String clientId,
+        List<ProduceRequestData> requests,
+        boolean isFirst,
+        LongConsumer heapCounter,
+        @Nullable ProduceDecoder earlierDecoder) {
       this.heapCounter = heapCounter;
       this.clientId = clientId;
       this.requests = requests;
       this.isFirst = isFirst;
       decoder =
           new ProduceDecoder(backend, limits, producer, clientId, heapCounter, acceptedSchemaIds);
+      if (earlierDecoder != null) {
+        decoder.adoptReferenceResults(earlierDecoder);
+      }
       batches = decoder.decodeRequests(requests);
     }
 
@@ -192,7 +204,7 @@ final class ProduceHandler {
 
     private CompletableFuture<Outcome> decodeAgain() {
       decoder.discardRecords();
-      return new Attempt(clientId, requests, false, heapCounter).start();
+      return new Attempt(clientId, requests, false, heapCounter, decoder).start();
     }
 
     /** Lets the batches time out that can fit once the node has more free memory. */
@@ -268,7 +280,8 @@ final class ProduceHandler {
                 if (failure == null) {
                   return publishPositions(admittedBatches);
                 }
-                // Only a newer catalog rejects an event that was valid when it was decoded.
+                // Only a reference or a newer catalog rejects an event that was valid when it was
+                // decoded.
                 return isFirst && failure.status() == WriteStatus.REJECTED
                     ? confirmCatalog(_ -> decodeAgain())
                     : failWithTimeout(String.valueOf(failure.error()));

@@ -53,6 +53,9 @@ final class RequestAuthorizer {
   private static @Nullable String findRoleRefusal(Principal sender, Request request) {
     return switch (request) {
       case Request.Write write -> sender.findRefusal(selectRole(sender, write));
+      case Request.Scan scan
+          when mayBeReferenceSearch(scan) && sender.findRefusal(Role.EXPORT) != null ->
+          sender.findRefusal(Role.READ);
       case Request.Scan _, Request.ListRejected _ -> sender.findRefusal(Role.EXPORT);
       case Request.ReportSource _, Request.AdvanceSequence _ -> sender.findRefusal(Role.WRITE);
       case Request.Read _, Request.ReadClock _ -> sender.findRefusal(Role.READ);
@@ -143,6 +146,10 @@ final class RequestAuthorizer {
     }
     Refusal refusal =
         streamId == EventSelection.NONE.streamId() ? null : findStreamRefusal(sender, streamId);
+    StreamSchema stream = catalogSupplier.get().findStream(streamId);
+    if (refusal == null && stream != null && query.kind() == ScanQuery.Kind.REFERENCES) {
+      return toRefusal(sender.findLookupRefusal(stream));
+    }
     for (int index = 0; refusal == null && index < query.viewIds().size(); index++) {
       int viewId = query.viewIds().get(index);
       Catalog catalog = catalogSupplier.get();
@@ -169,5 +176,10 @@ final class RequestAuthorizer {
 
   private static @Nullable Refusal toRefusal(@Nullable String reason) {
     return reason == null ? null : new Refusal(ErrorCode.FORBIDDEN, reason);
+  }
+
+  /** A poll without a query names only the random id of a scan whose query was checked. */
+  private static boolean mayBeReferenceSearch(Request.Scan scan) {
+    return scan.query().length == 0 || ScanQuery.selectsReferences(scan.query());
   }
 }

@@ -2,7 +2,6 @@ package io.freshpipe.server.security;
 
 import io.freshpipe.core.pipeline.NamePatterns;
 import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.catalog.Lookup;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import java.time.Instant;
@@ -58,15 +57,10 @@ public record Principal(
 
   /** Returns why this principal may not make the lookups of a write to {@code stream}, or null. */
   public @Nullable String findLookupRefusal(StreamSchema stream) {
-    String refusal =
-        stream.hasActiveLookups()
-            ? findReadRefusal(
-                stream.listActiveLookups().stream()
-                    .flatMap(lookup -> lookup.listSources().stream())
-                    .map(Lookup.Source::name)
-                    .toList())
-            : null;
-    return refusal == null ? null : "stream '" + stream.name() + "' has lookups, but " + refusal;
+    String refusal = findReadRefusal(stream.listReadNames());
+    return refusal == null
+        ? null
+        : "stream '" + stream.name() + "' has lookups or a reference, but  " + refusal;
   }
 
   /** Returns why this principal may not read one of some views and tables, or null. */

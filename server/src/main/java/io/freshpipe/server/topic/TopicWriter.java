@@ -1,6 +1,7 @@
 package io.freshpipe.server.topic;
 
 import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.LookupValues;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.client.routing.ReceivedBarrier;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class TopicWriter {
   private static final int INVALID_QUEUE = -1;
+
+  /** Has the events whose partitions are unknown until their reference is resolved. */
+  private static final int REFERENCE_QUEUE = -2;
 
   /**
    * A backlog is read only this far ahead of the working partitions, so that it delays no other
@@ -60,6 +64,17 @@ final class TopicWriter {
     EncodedEvent event = record.event();
     if (event.getError() != null) {
       addCopy(INVALID_QUEUE, record, event, isSelected, nowNanos);
+      return;
+    }
+    if (event.awaitsReference()) {
+      lastKeyCount = event.countWrittenKeys();
+      keyCountsByQueue.putIfAbsent(REFERENCE_QUEUE, lastKeyCount);
+      addCopy(
+          REFERENCE_QUEUE,
+          record,
+          event.withLookupValues(LookupValues.createForTopic()),
+          isSelected,
+          nowNanos);
       return;
     }
     EncodedEvent.KeyRecord firstKey = event.getRecords().getFirst();
@@ -170,12 +185,13 @@ final class TopicWriter {
     queues.forEach(
         (queueId, queue) -> barriers.put(queueId, queue.getAcknowledgedBarrier(readBarrier)));
     barriers.remove(INVALID_QUEUE);
+    ReceivedBarrier referenceBarrier = barriers.remove(REFERENCE_QUEUE);
     ReceivedBarrier common =
         barriers.values().stream()
             .sorted()
             .skip(PartitionedWatermark.MAX_LISTED_PARTITIONS)
             .findFirst()
-            .orElse(readBarrier);
+            .orElse(Objects.requireNonNullElse(referenceBarrier, readBarrier));
     return new PartitionedWatermark<>(common, barriers, partitionCount);
   }
 
@@ -218,7 +234,7 @@ final class TopicWriter {
     for (int i = 0; i < results.size(); i++) {
       lastSourceTime = Math.max(lastSourceTime, results.get(i).sourceTime());
       if (results.get(i).status() == WriteStatus.REJECTED) {
-        // A field that was added after the decoding has made the event invalid.
+        // A reference, or a field that was added after the decoding, has made the event invalid.
         EncodedEvent invalid = EncodedEvent.createInvalid(String.valueOf(results.get(i).error()));
         addCopy(INVALID_QUEUE, write.records().get(i), invalid, _ -> true, nowNanos);
       } else if (!results.get(i).isAcknowledged()) {

@@ -178,6 +178,8 @@ class PipelineChangeTest {
             null,
             false,
             null,
+            null,
+            null,
             null);
     return new Catalog(List.of(stream), List.of(), 1);
   }

@@ -1,0 +1,32 @@
+# References
+
+## Problem
+
+A chargeback names only its payment, and must count under that payment's card and merchant, weeks later. Unlike a [lookup](lookups.md), it has no key until the payment is found.
+
+## Choice: search the payment's history before the write
+
+| option | why not |
+| --- | --- |
+| A view with a row for each payment | Rows are rewritten whole in each merge. Kestrel Pay would have billions, beside 61 million today. |
+| An ordinary scan | It needs the `export` role, waits for slack, and reads oldest first. |
+| A new request type | `ScanService` already has the proof, the snapshot, erasures, splits and the failover. A search is one more kind of query, which needs no permit. |
+
+`EventBuilder` encodes such an event as one record under the referenced key, which is never sent. So buffers, the order of writes and re-encoding need no event without records.
+`LookupGate` holds it, `ReferenceSearches` batches the keys of each partition, and `ReferenceSearch` answers with only the copied fields. The stored event is an ordinary one.
+
+- **A client that skips it** does not know the reference, so its `StreamFingerprint` differs, and the node refuses it. That needs no marker field, but only a new stream can get a reference.
+- **A missing payment** may still be in its topic. Each answer has the lag of that stream's sources, and the client repeats the search until they have passed its first attempt.
+- **A topic's** records share one queue, whose barrier holds all partitions, since their own are unknown. A declared source has no such rule, so `apply` refuses it. It also refuses a lookup by which payments would wait for such a topic, and that topic for them.
+- **`window_time_field`** replaces the time in an update's rank, and nothing else. It is capped at the event time, so all history that a fold skips by event time is outside the window too.
+
+## Beside other features
+
+| feature | meaning |
+| --- | --- |
+| Replay, added keys, splits, restores | They read or copy the stored values. A search under a key that is still being rekeyed waits. |
+| Backfill | It takes the fields from its input, so an export imports without its payments. |
+| Training sets | A row has a reversal from its acceptance, or from its `event_time` if imported. |
+| Erasure | A surrogate is copied as null. `apply` refuses a key that is copied into any other field, also when the referenced stream gains that key later. |
+
+`ReferenceTest` and `ReferenceIntegrationTest` have the scenarios.
