@@ -9,7 +9,7 @@ On 100 two-core machines, 13 to 16% of decisions were late, and three nodes on o
 2. Does one node's crash stall writes here, as it did for over 20 s at full size?
 3. What do pacing, the client's budget and the limit on leadership transfers each gain, on the same machines?
 
-Twelve machines showed no stall of writes, and have 11 peers for each node instead of about 70. So 100 machines answer two more:
+Twelve machines showed no stall of writes, and their clients reach an eighth as many nodes. So 100 machines answer two more:
 
 4. Does the paced system hold the brief's load, and where does its time go?
 5. Does one crash still stall writes there?
