@@ -155,6 +155,7 @@ Each entry records one decision or measurement as it was made: the problem, the 
 ## Measurements
 
 - [The paced cluster on separate machines](paced-cluster.md)
+- [Decisions with `write` on separate machines](decisions-on-separate-machines.md)
 - [Where a node's CPU time goes](node-cpu.md)
 - [Where the time goes](time-breakdown.md)
 - [100 two-core machines](hundred-machines.md)

@@ -68,11 +68,11 @@ Without its uncapped replays, the JVM takes 0.54 core, against a limit of 0.25.
 
 | full replay in the third run | seconds until 50%; 90% of the nodes had finished | until its promotion | until the last node had |
 | --- | --- | --- | --- |
-| card, version 3 | 381; 458 | 545 | 638 |
+| card, version 3 | 381; 458 | 545 | 543 |
 | device, version 3 | 217; 283 | 331 | 327 |
 | merchant, version 3 | 53; 84 | 97 | 90 |
 
-Nodes' progress is sampled every 10 s. The card view's last node finished after the promotion, which a starved replica no longer delays. Why that node was last was not traced.
+Nodes' progress is sampled every 10 s. A first summary gave 638 s for the card view's last node, since it counted the crashed node's repair.
 
 **What stands in the way.**
 

@@ -13,8 +13,9 @@ import re
 import subprocess
 from collections import Counter, defaultdict
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
-from statistics import fmean, quantiles
+from statistics import quantiles
 from typing import Any
 
 MAX_QUIET_FLOOR_PERCENT = 0.05
@@ -39,6 +40,9 @@ class Window:
             json.loads(line) for directory in directories if (directory / name).exists()
             for line in (directory / name).read_text().splitlines() if line.endswith("}")]
         return self.select_records([{**record, "time": record["time"] - self.origin} for record in records])
+
+    def read_metrics(self, nodes: list[Path]) -> list[list[Record]]:
+        return [self.read_records([node], "metrics.jsonl") for node in nodes]
 
     def read_timelines(self, generators: list[Path]) -> list[Record]:
         return self.select_records([
@@ -111,21 +115,45 @@ def summarize_threads(records: list[Record]) -> list[Record]:
     return [{"threads": name, "running": cores, "waiting": waiting[name]} for name, cores in running.most_common(THREAD_GROUP_COUNT)]
 
 
-def count_transfers(metrics: list[Record]) -> int:
-    """Returns the leadership transfers between a node's samples. A restart resets its counters."""
-    totals = [sum(value for name, value in record.items() if name.startswith("leadership_transfers_total")) for record in metrics]
-    return round(sum(max(0, later - earlier) for earlier, later in zip(totals, totals[1:])))
+def sum_increases(node_metrics: list[list[Record]], prefix: str) -> Counter[str]:
+    """Returns the increase of each counter whose name starts with prefix, by the rest of its name. A restart resets a node's counters."""
+    increases: Counter[str] = Counter()
+    for metrics in node_metrics:
+        for earlier, later in pairwise(metrics):
+            increases.update({
+                name.removeprefix(prefix): max(0, value - earlier.get(name, 0)) for name, value in later.items() if name.startswith(prefix)})
+    return increases
+
+
+def summarize_waits(node_metrics: list[list[Record]]) -> list[Record]:
+    """Returns each wait of a decision with write, in ms. A percentile is the upper limit of its bucket."""
+    sums, counts, buckets = (sum_increases(node_metrics, f"decision_wait_seconds_{suffix}") for suffix in ("sum", "count", "bucket"))
+
+    def find_limit_ms(labels: str, count: float) -> float:
+        return min(
+            1000 * float(re.search(r'le="(.*?)"', bucket)[1]) for bucket, bucket_count in buckets.items()
+            if labels.strip("{}") in bucket and bucket_count >= count)
+
+    return [
+        {"step": labels.split('"')[1], "count": round(count), "mean": 1000 * sums[labels] / count,
+         **{f"p{percent}": find_limit_ms(labels, count * percent / 100) for percent in (50, 90, 99, 99.9)}}
+        for labels, count in counts.items() if count]
 
 
 def summarize_replays(node_metrics: list[list[Record]]) -> list[Record]:
-    """Returns the time at which half, 90% and all of the nodes had last had records to replay for each view version."""
+    """Returns the time at which half, 90% and all of the nodes had finished each view version. A later restart does not count."""
     end_times: dict[str, dict[int, float]] = defaultdict(dict)
     for node_index, metrics in enumerate(node_metrics):
+        finished_labels: set[str] = set()
         for record in metrics:
             for name, planned_count in record.items():
                 labels = name.removeprefix("replay_planned_records")
-                if labels != name and record.get(f"replay_done_records{labels}", 0) < planned_count:
+                if labels == name or labels in finished_labels:
+                    continue
+                if record.get(f"replay_done_records{labels}", 0) < planned_count:
                     end_times[labels][node_index] = math.inf if record is metrics[-1] else record["time"]
+                elif node_index in end_times.get(labels, {}):
+                    finished_labels.add(labels)
     return [
         {"replay": "/".join(re.findall(r'"(.*?)"', labels)),
          **{f"{percent}%_finished": sorted(times.values())[math.ceil(len(times) * percent / 100) - 1] for percent in (50, 90, 100)}}
@@ -174,7 +202,7 @@ def print_nodes(window: Window, nodes: list[Path]) -> None:
         return {
             "node": name, **summarize_cores(usage), "loop_running": running, "loop_waiting": waiting,
             **{rate: rates[rate] for rate in ("segments_in", "segments_out", "disk_read_mb", "disk_written_mb", "disk_busy")},
-            "transfers": fmean(count_transfers(window.read_records([node], "metrics.jsonl")) for node in members),
+            "transfers": sum_increases(window.read_metrics(members), "leadership_transfers_total").total() / len(members),
             "peak_mib": max((record["resident_mib"] for record in usage), default=0),
             "restart_s": max((record["ready_seconds"] for record in window.read_records(members, "starts.jsonl")), default="")}
 
@@ -185,8 +213,10 @@ def print_nodes(window: Window, nodes: list[Path]) -> None:
 def print_report(report: Record) -> None:
     hedge_rates = {
         f"{name}_per_decision": report.get(f"{name}_count", 0) / report["sent_decision_count"] for name in ("hedge_sent", "hedge_won", "hedge_refused")}
-    figures = {name: report.get(name) for name in REPORT_FIGURES} | hedge_rates
-    print_table("The whole run", [{"figure": name, "value": value} for name, value in figures.items()])
+    details = {name: value for name, value in report.items() if name.startswith(("cause_", "timely_", "step_")) and value}
+    figures = {name: report.get(name) for name in REPORT_FIGURES} | hedge_rates | details
+    print_table("The whole run", [{"figure": name, "value": value} for name, value in figures.items() if not isinstance(value, dict)])
+    print(*(f"{name}: {value}" for name, value in figures.items() if isinstance(value, dict)), sep="\n")
 
 
 def main() -> None:
@@ -211,7 +241,12 @@ def main() -> None:
     print_intervals(schedule, options.interval_seconds, nodes, generators, deadline_ms)
     print_decisions(window, generators, deadline_ms)
     print_nodes(window, nodes)
-    print_table("Replays", summarize_replays([schedule.read_records([node], "metrics.jsonl") for node in nodes]))
+    metrics = window.read_metrics(nodes)
+    print_table("The nodes' waits of a decision with write, in ms", summarize_waits(metrics))
+    print_table("Refused positions and leadership transfers", [
+        {"counter": prefix + labels, "count": round(count)} for prefix in ("refused_positions_total", "leadership_transfers_total")
+        for labels, count in sum_increases(metrics, prefix).most_common() if count])
+    print_table("Replays", summarize_replays(schedule.read_metrics(nodes)))
     print_report(report)
 
 
