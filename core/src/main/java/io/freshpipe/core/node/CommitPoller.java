@@ -21,6 +21,9 @@ final class CommitPoller {
   /** A poll that this many later ones have followed is slower than a proof. */
   private static final int MAX_PENDING_POLLS = 32;
 
+  /** The time of two urgent flushes. */
+  private static final long LEADER_SILENCE_NANOS = 2 * FlushPacer.MAX_URGENT_INTERVAL_NANOS;
+
   private final ShardContext context;
   private final ReplicaSet replicas;
   private final Map<Integer, Replica> requestedReplicas = new LinkedHashMap<>();
@@ -48,6 +51,17 @@ final class CommitPoller {
 
   void requestPoll(Replica replica) {
     requestedReplicas.put(replica.getGroup().getGroupId(), replica);
+  }
+
+  /**
+   * Polls for the reads that wait on a follower whose leader is silent. The followers then commit
+   * what both have synced. Called at the replica's ticks.
+   */
+  void requestPollIfLeaderIsSilent(Replica replica, long nowNanos) {
+    if (replica.hasWaitingReads()
+        && replica.getGroup().getLeaderContactNanos() < nowNanos - LEADER_SILENCE_NANOS) {
+      requestPoll(replica);
+    }
   }
 
   /** Returns when {@link #startDuePoll} must run next. */
@@ -104,7 +118,7 @@ final class CommitPoller {
   /** Reads a peer's answer, and returns the action that applies it. */
   Consumer<FrameStamp> decodeReports(ByteReader reader) {
     long pollNumber = reader.readVarLong();
-    List<CommitReport> reports = reader.readList(() -> CommitReport.readFrom(reader));
+    List<CommitReport> reports = CommitReport.readList(reader);
     return stamp -> reports.forEach(report -> addReport(stamp.senderId(), pollNumber, report));
   }
 
@@ -122,7 +136,7 @@ final class CommitPoller {
         PeerChannel.COMMIT_REPORTS,
         writer -> {
           writer.writeVarLong(pollNumber);
-          writer.writeList(reports, report -> report.writeTo(writer));
+          CommitReport.writeList(reports, writer);
         });
   }
 
@@ -137,7 +151,7 @@ final class CommitPoller {
     if (ownReport == null) {
       return;
     }
-    replica.getGroup().adoptCommitIndex(report);
+    replica.getGroup().adoptCommitIndex(peerId, report);
     poll.reportsByNode().put(peerId, report);
     poll.reportsByNode().putIfAbsent(context.getNodeId(), ownReport);
     if (context.hasNewerMetadataSince(poll.startNanos())) {

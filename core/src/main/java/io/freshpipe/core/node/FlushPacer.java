@@ -28,13 +28,16 @@ final class FlushPacer {
   private static final long FRAME_INTERVAL_NANOS_PER_OTHER_NODE = 200_000;
 
   /** A decision waits for two urgent flushes in turn, within its 100 ms. */
-  private static final long MAX_URGENT_INTERVAL_NANOS = 10 * MILLISECOND;
+  static final long MAX_URGENT_INTERVAL_NANOS = 10 * MILLISECOND;
 
   private static final long MAX_UNPACED_INTERVAL_NANOS = 2 * MILLISECOND;
-  private static final long UNPACED_SYNC_WAIT_NANOS = 4 * MILLISECOND;
+  private static final long URGENT_SYNC_WAIT_NANOS = 4 * MILLISECOND;
 
   /** Longer rounds start at three different times, by node, which divides the producers' bursts. */
   private static final long MAX_COMMON_ROUND_NANOS = 24 * MILLISECOND;
+
+  /** Consecutive nodes, which are in different zones, start their urgent flushes in turn. */
+  private static final int PHASE_COUNT = 3;
 
   private final int nodeId;
   private long frameIntervalNanos = MAX_FRAME_INTERVAL_NANOS;
@@ -50,6 +53,7 @@ final class FlushPacer {
   private boolean isFlushing;
   private long flushStartNanos;
   private boolean isUrgent;
+  private long sendDeadlineNanos;
 
   // The earliest start of the next flush, and of the next urgent one.
   private long allowedNanos;
@@ -141,11 +145,18 @@ final class FlushPacer {
     flushStartNanos = nowNanos;
     isFlushing = true;
     isUrgent = hasUrgentWork;
+    // Frames that miss their sync cost a commit another two flushes, which pacing makes rare.
+    sendDeadlineNanos = nowNanos + Math.max(URGENT_SYNC_WAIT_NANOS, getRegularIntervalNanos() / 2);
     hasUrgentWork = false;
     hasUnpacedWork = false;
     boolean isRegular = isRegularFlushDue(nowNanos);
     regularDeadlineNanos = isRegular ? NO_DEADLINE : regularDeadlineNanos;
     return isRegular;
+  }
+
+  /** Lets the running flush send its frames at once, since no urgent reply needs its sync. */
+  void skipSyncWait() {
+    sendDeadlineNanos = flushStartNanos;
   }
 
   /**
@@ -159,11 +170,17 @@ final class FlushPacer {
   }
 
   void finishFlush(int frameCount) {
-    allowedNanos =
-        flushStartNanos
-            + Math.max(
-                computeFrameIntervalNanos(frameCount),
-                Math.min(getRegularIntervalNanos() / 2, MAX_URGENT_INTERVAL_NANOS));
+    long periodNanos =
+        Math.max(
+            computeFrameIntervalNanos(frameCount),
+            Math.min(getRegularIntervalNanos() / 2, MAX_URGENT_INTERVAL_NANOS));
+    allowedNanos = flushStartNanos + periodNanos;
+    if (isUrgent && periodNanos > 0) {
+      // A follower that flushed with its leader would hold each entry for most of a period.
+      long earliestNanos = flushStartNanos + periodNanos / 2;
+      long phaseNanos = nodeId * periodNanos / PHASE_COUNT;
+      allowedNanos = earliestNanos + computeWaitNanos(earliestNanos + phaseNanos, periodNanos);
+    }
     urgentAllowedNanos = isUrgent ? allowedNanos : urgentAllowedNanos;
     isFlushing = false;
   }
@@ -173,14 +190,15 @@ final class FlushPacer {
     return Math.min(MAX_URGENT_INTERVAL_NANOS, count * frameIntervalNanos);
   }
 
-  /** Frames that miss their sync cost a commit another two flushes, which pacing makes rare. */
+  /** A decision's write waits no longer for a regular flush's sync than for an urgent one's. */
   private long computeSendDeadlineNanos() {
-    return flushStartNanos + Math.max(UNPACED_SYNC_WAIT_NANOS, getRegularIntervalNanos() / 2);
+    return hasUrgentWork || isUrgent
+        ? Math.min(sendDeadlineNanos, flushStartNanos + URGENT_SYNC_WAIT_NANOS)
+        : sendDeadlineNanos;
   }
 
   /** Returns the time from {@code nanos} to the next multiple of a period in cluster time. */
   private long computeWaitNanos(long nanos, long periodNanos) {
-    long offsetNanos = Math.floorMod(clusterOffsetMillis, periodNanos / MILLISECOND) * MILLISECOND;
-    return periodNanos - Math.floorMod(nanos + offsetNanos, periodNanos);
+    return periodNanos - Math.floorMod(nanos + clusterOffsetMillis * MILLISECOND, periodNanos);
   }
 }

@@ -38,7 +38,8 @@ final class NodeTicker {
       RoutingService routing,
       ScanService scans,
       SourceGossip sources,
-      ObservedOffsetCheck observedOffsets) {}
+      ObservedOffsetCheck observedOffsets,
+      CommitPoller commitPoller) {}
 
   NodeTicker(ShardContext context, CyclePacer pacer, LoopScheduler scheduler, Components node) {
     this.context = context;
@@ -127,6 +128,7 @@ final class NodeTicker {
       return;
     }
     replica.onTick(nowNanos);
+    node.commitPoller().requestPollIfLeaderIsSilent(replica, nowNanos);
     // A new learner has no watermark yet, and serves nobody.
     if (replica.getGroup().getMembership().isVoter(context.getNodeId()) && replica.isListed()) {
       watermarks.addReplica(

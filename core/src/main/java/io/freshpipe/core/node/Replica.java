@@ -162,6 +162,10 @@ final class Replica implements PartitionLog.Downstream {
     return reads;
   }
 
+  boolean hasWaitingReads() {
+    return reads.hasWaitingReads() || positions.hasSearches();
+  }
+
   RejectedRecordReader getRejectedRecords() {
     return rejectedRecords;
   }
@@ -187,8 +191,7 @@ final class Replica implements PartitionLog.Downstream {
   public void onLogAdvanced() {
     hasPendingWork = true;
     if (isScheduled
-        || reads.hasWaitingReads()
-        || positions.hasSearches()
+        || hasWaitingReads()
         || context.hasIndexNodes()
         || log.getMark().getOffset() - scheduledOffset > maxInlineRecordCount) {
       scheduleStages();

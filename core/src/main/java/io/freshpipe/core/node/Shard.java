@@ -131,6 +131,7 @@ public final class Shard {
     routing = new RoutingService(context, control, replicaSet);
     observedOffsets = new ObservedOffsetCheck(context);
 
+    commitPoller = new CommitPoller(context, replicaSet);
     pacer = new CyclePacer(context.getNowNanos());
     ticker =
         new NodeTicker(
@@ -147,9 +148,8 @@ public final class Shard {
                 routing,
                 scans,
                 sources,
-                observedOffsets));
-
-    commitPoller = new CommitPoller(context, replicaSet);
+                observedOffsets,
+                commitPoller));
   }
 
   /** Any thread may call this. */

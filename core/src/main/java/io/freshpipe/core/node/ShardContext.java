@@ -349,7 +349,7 @@ final class ShardContext implements PartitionHost, ServingHost {
     }
     this.metadata = metadata;
     split = metadata.getSplit();
-    replication.getPacer().setNodeCount(metadata.nodes().size());
+    replication.applyMetadata(metadata);
     network.getClusterClock().setVoters(ClockVoters.selectVoters(metadata, getNodeId()));
     if (shardId.hasPartitions()) {
       composers.applyCatalog(metadata.catalog(), getScheduler());

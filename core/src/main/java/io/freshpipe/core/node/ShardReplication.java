@@ -1,5 +1,6 @@
 package io.freshpipe.core.node;
 
+import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.raft.CatchUpBudget;
 import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.raft.Heartbeats;
@@ -11,6 +12,7 @@ import io.freshpipe.core.raft.SharedWal;
 import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.runtime.DecisionMetrics;
 import io.freshpipe.core.runtime.DecisionMetrics.Wait;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.core.runtime.LoopLoad;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.WorkClass;
@@ -52,9 +54,10 @@ final class ShardReplication implements RaftHost {
   private final PacingInterval pacingInterval = new PacingInterval();
   private final LoopLoad loopLoad;
   private final DecisionMetrics metrics = new DecisionMetrics();
-  // When each urgent frame arrived that the next flush answers, and that the running one does.
-  private final List<Long> waitingFrameNanos = new ArrayList<>();
-  private final List<Long> flushedFrameNanos = new ArrayList<>();
+  // When each unanswered urgent frame arrived: those that no WAL batch has yet, and synced ones.
+  private final List<Long> unsyncedFrameNanos = new ArrayList<>();
+  private final List<Long> syncedFrameNanos = new ArrayList<>();
+  private boolean canFollowersCommit;
   private long urgentFlushNanos = NO_FLUSH;
 
   ShardReplication(NodeServices services, NodeRuntime runtime, PeerNetwork network) {
@@ -156,6 +159,16 @@ final class ShardReplication implements RaftHost {
     transferCounts.merge(reason, 1L, Long::sum);
   }
 
+  @Override
+  public boolean canFollowersCommit() {
+    return canFollowersCommit;
+  }
+
+  void applyMetadata(ClusterMetadata metadata) {
+    pacer.setNodeCount(metadata.nodes().size());
+    canFollowersCommit = metadata.featureLevel() >= FeatureLevels.FIFTH;
+  }
+
   Map<TransferReason, Long> copyTransferCounts() {
     return Map.copyOf(transferCounts);
   }
@@ -172,7 +185,7 @@ final class ShardReplication implements RaftHost {
 
   /** Called for a frame with an entry for whose commit a decision waits. */
   void onUrgentFrame(FrameStamp stamp) {
-    waitingFrameNanos.add(stamp.receivedNanos());
+    unsyncedFrameNanos.add(stamp.receivedNanos());
     pacer.requestUrgentFlush();
   }
 
@@ -227,14 +240,18 @@ final class ShardReplication implements RaftHost {
   void runFlush(Supplier<MetadataStamp> stamp, long nowNanos) {
     startDueFlush(nowNanos);
     if (pacer.isSendDue(wal.getLatency().getPendingBatchCount(), nowNanos)) {
-      writeMessages();
-      pacer.finishFlush(network.sendFrames(stamp.get()));
-      long sentNanos = getNowNanos();
-      if (urgentFlushNanos != NO_FLUSH) {
-        metrics.recordWait(Wait.SEND, sentNanos - urgentFlushNanos);
+      // The next flush syncs these entries, while the followers do.
+      boolean hasUnsyncedAppends = canFollowersCommit && runUrgentAppends();
+      pacer.finishFlush(sendFrames(stamp.get()));
+      if (hasUnsyncedAppends) {
+        pacer.requestUrgentFlush();
       }
-      flushedFrameNanos.forEach(nanos -> metrics.recordWait(Wait.FOLLOWER, sentNanos - nanos));
-      flushedFrameNanos.clear();
+      if (urgentFlushNanos != NO_FLUSH) {
+        metrics.recordWait(Wait.SEND, getNowNanos() - urgentFlushNanos);
+      }
+    } else if (!syncedFrameNanos.isEmpty() && !pacer.isFlushing()) {
+      // These replies have missed the frames of their flush.
+      sendFrames(stamp.get());
     }
   }
 
@@ -247,22 +264,50 @@ final class ShardReplication implements RaftHost {
       return;
     }
     boolean appendsAllWrites = pacer.startFlush(nowNanos);
-    urgentFlushNanos = urgentAppends.isEmpty() ? NO_FLUSH : nowNanos;
-    flushedFrameNanos.addAll(waitingFrameNanos);
-    waitingFrameNanos.clear();
+    boolean hasUrgentAppends = runUrgentAppends();
+    urgentFlushNanos = hasUrgentAppends ? nowNanos : NO_FLUSH;
+    unflushedGroups.forEach(RaftGroup::requestSync);
+    if (hasUrgentAppends && canFollowersCommit && unsyncedFrameNanos.isEmpty()) {
+      pacer.skipSyncWait();
+    }
+    if (hasUrgentAppends || !unsyncedFrameNanos.isEmpty()) {
+      observeUrgentSync();
+    }
+    if (appendsAllWrites || !wal.hasOnlyCommits()) {
+      wal.flush();
+    }
+  }
+
+  /** Returns whether there was one. */
+  private boolean runUrgentAppends() {
+    boolean hasAppends = !urgentAppends.isEmpty();
     for (Runnable append = urgentAppends.poll(); append != null; append = urgentAppends.poll()) {
       append.run();
     }
     urgentPeerIds.forEach(peerId -> network.beginMessage(peerId, PeerChannel.URGENT_FLUSH));
     urgentPeerIds.clear();
-    unflushedGroups.forEach(RaftGroup::requestSync);
-    if (urgentFlushNanos != NO_FLUSH && wal.hasUnflushedWork()) {
-      long submittedNanos = getNowNanos();
-      wal.runWhenDurable(() -> metrics.recordWait(Wait.SYNC, getNowNanos() - submittedNanos));
-    }
-    if (appendsAllWrites || !wal.hasOnlyCommits()) {
-      wal.flush();
-    }
+    return hasAppends;
+  }
+
+  private void observeUrgentSync() {
+    long submittedNanos = getNowNanos();
+    List<Long> frameNanos = List.copyOf(unsyncedFrameNanos);
+    unsyncedFrameNanos.clear();
+    wal.runWhenDurable(
+        () -> {
+          metrics.recordWait(Wait.SYNC, getNowNanos() - submittedNanos);
+          syncedFrameNanos.addAll(frameNanos);
+        });
+  }
+
+  /** Returns the number of frames. */
+  private int sendFrames(MetadataStamp stamp) {
+    writeMessages();
+    int frameCount = network.sendFrames(stamp);
+    long nowNanos = getNowNanos();
+    syncedFrameNanos.forEach(nanos -> metrics.recordWait(Wait.FOLLOWER, nowNanos - nanos));
+    syncedFrameNanos.clear();
+    return frameCount;
   }
 
   /** Returns whether all have run. A round's appends take several slices, with reads between. */

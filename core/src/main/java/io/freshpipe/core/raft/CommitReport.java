@@ -2,6 +2,7 @@ package io.freshpipe.core.raft;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -10,9 +11,22 @@ import java.util.OptionalLong;
  * What one replica knows to be committed, which covers all that it has acknowledged or served.
  *
  * @param voters the group's voters if the replica leads {@code term}; otherwise empty
+ * @param matchIndex the index through which a follower has synced its leader's log; otherwise 0
  */
 public record CommitReport(
-    int groupId, long term, long commitIndex, long lastIndex, List<Integer> voters) {
+    int groupId,
+    long term,
+    long commitIndex,
+    long lastIndex,
+    List<Integer> voters,
+    long matchIndex) {
+  private static final int MATCH_INDEXES_TAG = 1;
+
+  public CommitReport(
+      int groupId, long term, long commitIndex, long lastIndex, List<Integer> voters) {
+    this(groupId, term, commitIndex, lastIndex, voters, 0);
+  }
+
   /**
    * Returns an index that covers all that any replica acknowledged or served before the first
    * report, or empty unless a leader and all of its voters have reported in one term. A majority is
@@ -69,7 +83,26 @@ public record CommitReport(
     return false;
   }
 
-  public void writeTo(ByteWriter writer) {
+  /** Writes the reports that end a message. */
+  public static void writeList(List<CommitReport> reports, ByteWriter writer) {
+    writer.writeList(reports, report -> report.writeTo(writer));
+    writer.writeField(
+        MATCH_INDEXES_TAG, () -> reports.forEach(report -> writer.writeVarLong(report.matchIndex)));
+  }
+
+  public static List<CommitReport> readList(ByteReader reader) {
+    List<CommitReport> reports = new ArrayList<>(reader.readList(() -> readFrom(reader)));
+    if (reader.seekField(MATCH_INDEXES_TAG)) {
+      reports.replaceAll(report -> report.withMatchIndex(reader.readVarLong()));
+    }
+    return reports;
+  }
+
+  private CommitReport withMatchIndex(long index) {
+    return new CommitReport(groupId, term, commitIndex, lastIndex, voters, index);
+  }
+
+  private void writeTo(ByteWriter writer) {
     writer.writeVarLong(groupId);
     writer.writeVarLong(term);
     writer.writeVarLong(commitIndex);
@@ -77,7 +110,7 @@ public record CommitReport(
     writer.writeList(voters, voter -> writer.writeVarLong(voter));
   }
 
-  public static CommitReport readFrom(ByteReader reader) {
+  private static CommitReport readFrom(ByteReader reader) {
     return new CommitReport(
         reader.readVarInt(),
         reader.readVarLong(),

@@ -150,13 +150,34 @@ final class FollowerState {
    * 0. It is committed, a round trip before the leader could say so.
    */
   long computePairCommitIndex() {
-    long index = Math.min(leaderDurableIndex, Math.min(verifiedIndex, storage.getDurableIndex()));
+    return computeCommitIndexWith(leaderDurableIndex);
+  }
+
+  /**
+   * Returns the highest index of this term that this follower and {@code peerId} have synced, if
+   * they are a majority of voters that have both stored their membership; or else 0.
+   */
+  long computeFollowersCommitIndex(int nodeId, int peerId, long peerMatchIndex) {
+    Membership membership = log.getMembership();
+    long index = computeCommitIndexWith(peerMatchIndex);
+    boolean isMajority =
+        membership.getQuorumSize() <= 2 && membership.isVoter(nodeId) && membership.isVoter(peerId);
+    return isMajority && index >= log.getMembershipIndex() ? index : 0;
+  }
+
+  /** Returns the index through which this replica has synced the leader's log. */
+  long getMatchIndex() {
+    return Math.min(verifiedIndex, storage.getDurableIndex());
+  }
+
+  private long computeCommitIndexWith(long peerDurableIndex) {
+    long index = Math.min(peerDurableIndex, getMatchIndex());
     return index > log.getSnapshot().index() && log.getTerm(index) == storage.getTerm() ? index : 0;
   }
 
   /** Returns the reply to send now, or null if the leader already knows everything. */
   @Nullable AppendReply takeReply(long commitIndex, Supplier<LeaderEligibility> eligibility) {
-    long matchIndex = Math.min(verifiedIndex, storage.getDurableIndex());
+    long matchIndex = getMatchIndex();
     if (!isReplyDue
         && !isProofDue
         && lastReply != null

@@ -164,15 +164,23 @@ final class Leadership {
     return nowNanos - Math.max(earliestReplyNanos, dueNanos) < nanos;
   }
 
-  /** Returns the highest index that some follower knows to be committed. */
+  /**
+   * Returns the highest index that the followers can commit without this leader: one knows it to be
+   * committed, or it has been sent to all that respond, and two are a majority.
+   */
   long computeSharedCommitIndex() {
-    long index = 0;
+    long knownIndex = 0;
+    long sentIndex = quorumSize <= 2 && host.canFollowersCommit() ? Long.MAX_VALUE : 0;
+    long nowNanos = host.getNowNanos();
     for (FollowerProgress follower : followers) {
       if (follower.reply != null && follower.isVoter) {
-        index = Math.max(index, follower.reply.commitIndex());
+        knownIndex = Math.max(knownIndex, follower.reply.commitIndex());
+        if (follower.isResponsive(nowNanos)) {
+          sentIndex = Math.min(sentIndex, follower.nextIndex - 1);
+        }
       }
     }
-    return index;
+    return Math.max(knownIndex, sentIndex);
   }
 
   /** Returns whether a voter refuses more writes, and those that accept them are no majority. */

@@ -124,6 +124,11 @@ public final class RaftGroup {
     return followership == null ? NodeAddress.NO_NODE : followership.getLeaderId();
   }
 
+  /** Returns when a follower last heard from its leader, or {@link Long#MAX_VALUE}. */
+  public long getLeaderContactNanos() {
+    return followership == null ? Long.MAX_VALUE : followership.getContactNanos();
+  }
+
   /** Returns the index of a leader's first entry in its term. */
   public long getTermStartIndex() {
     return Objects.requireNonNull(leadership).getFirstIndex();
@@ -134,8 +139,8 @@ public final class RaftGroup {
   }
 
   /**
-   * Returns the highest index that may be served. A leader serves only what a follower knows to be
-   * committed, so that its failure leaves no session without a replica.
+   * Returns the highest index that may be served. A leader serves only what its followers can
+   * commit without it, so that its failure leaves no session without a replica.
    */
   public long getReadableIndex() {
     return readableIndex;
@@ -360,7 +365,9 @@ public final class RaftGroup {
       return null;
     }
     if (leadership == null) {
-      return new CommitReport(getGroupId(), getTerm(), commitIndex, log.getLastIndex(), List.of());
+      long matchIndex = followership == null ? 0 : followership.getMatchIndex();
+      return new CommitReport(
+          getGroupId(), getTerm(), commitIndex, log.getLastIndex(), List.of(), matchIndex);
     }
     return commitIndex < Math.max(leadership.getFirstIndex(), log.getMembershipIndex())
         ? null
@@ -368,10 +375,18 @@ public final class RaftGroup {
             getGroupId(), getTerm(), commitIndex, log.getLastIndex(), getMembership().voters());
   }
 
-  /** Commits what another replica of this term has committed, a flush before it would say so. */
-  public void adoptCommitIndex(CommitReport report) {
+  /**
+   * Commits what another replica of this term has committed, a flush before it would say so. Two
+   * followers also commit what both have synced, which needs no leader.
+   */
+  public void adoptCommitIndex(int peerId, CommitReport report) {
     long verifiedIndex = followership == null ? 0 : followership.getVerifiedIndex();
     long index = Math.min(report.commitIndex(), isLeader() ? log.getLastIndex() : verifiedIndex);
+    if (followership != null) {
+      index =
+          Math.max(
+              index, followership.computeFollowersCommitIndex(nodeId, peerId, report.matchIndex()));
+    }
     if (report.term() == getTerm() && index > readableIndex) {
       commitIndex = Math.max(commitIndex, index);
       scheduleFlush();

@@ -41,6 +41,11 @@ public interface RaftHost {
   /** Returns whether a peer has answered a frame that was sent after {@code sinceNanos}. */
   boolean hasAnsweredSince(int peerId, long sinceNanos);
 
+  /** Returns whether every node's followers commit what both have synced, as from level 5. */
+  default boolean canFollowersCommit() {
+    return false;
+  }
+
   default void countTransfer(TransferReason reason) {}
 
   /** Asks for one call of {@link RaftGroup#flush} before the next frames are sent. */

@@ -73,7 +73,12 @@ class FlushPacerTest {
 
     pacer.requestUrgentFlush();
     runFlush(2);
-    assertThat(nowNanos).isEqualTo(regularNanos + 2 * MILLISECOND);
+    long secondNanos = nowNanos;
+    assertThat(secondNanos - regularNanos).isBetween(MILLISECOND, 3 * MILLISECOND);
+
+    pacer.requestUrgentFlush();
+    runFlush(2);
+    assertThat(nowNanos).isEqualTo(secondNanos + 2 * MILLISECOND);
   }
 
   @Test
@@ -86,7 +91,7 @@ class FlushPacerTest {
       regularCount += runFlush(6) ? 1 : 0;
     }
 
-    assertThat(nowNanos).isEqualTo(100 * MILLISECOND);
+    assertThat(nowNanos).isEqualTo(100 * MILLISECOND - 10 * MILLISECOND / 3);
     assertThat(regularCount).isEqualTo(3);
   }
 

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.raft.RaftMessage.Append;
 import io.freshpipe.core.runtime.ManualClock;
+import io.freshpipe.protocol.ByteWriter;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -102,6 +104,40 @@ class FollowerStateTest {
       hasMemory.set(true);
       follower.checkStatus(() -> LeaderEligibility.SERVING);
     }
+  }
+
+  @Test
+  void followersCommitOnlyAsAMajorityThatHasStoredItsMembership() {
+    var device = new SharedWalTest.FilePerBatchDevice();
+    SharedWal wal = new SharedWal(device, new ManualClock());
+    GroupStorage storage =
+        wal.createGroup(0, LogSnapshot.createFounding(List.of(1, 2, 3, 4), 1, new byte[0]));
+    storage.setVote(3, 2);
+    FollowerState follower =
+        new FollowerState(
+            new Heartbeats(_ -> false).getLink(2), storage, new RaftListener() {}, () -> false);
+    LongConsumer storeEntry =
+        index -> {
+          ByteWriter payload = new ByteWriter();
+          new Membership(List.of(1, 2, 3), List.of(4), 0).writeTo(payload);
+          LogEntry.Kind kind = index == 3 ? LogEntry.Kind.MEMBERSHIP : LogEntry.Kind.DATA;
+          List<LogEntry> entries = List.of(new LogEntry(index, 3, kind, payload.toByteArray()));
+          long previousTerm = storage.getLog().getTerm(index - 1);
+          follower.storeEntries(
+              new Append(3, index - 1, previousTerm, entries, 1, 0, index, 0, 1, true, false), 1);
+          storage.requestSync(() -> {});
+          wal.flush();
+          device.syncAll();
+        };
+
+    storeEntry.accept(2);
+    assertThat(follower.computeFollowersCommitIndex(1, 3, 2)).as("two of four voters").isZero();
+
+    storeEntry.accept(3);
+    assertThat(follower.computeFollowersCommitIndex(1, 3, 2)).as("an older membership").isZero();
+    assertThat(follower.computeFollowersCommitIndex(1, 4, 3)).as("with a learner").isZero();
+    assertThat(follower.computeFollowersCommitIndex(4, 1, 3)).as("as a learner").isZero();
+    assertThat(follower.computeFollowersCommitIndex(1, 3, 4)).isEqualTo(3);
   }
 
   private static Append createAppend(long previousIndex) {

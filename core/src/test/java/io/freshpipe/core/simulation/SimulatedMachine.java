@@ -15,6 +15,7 @@ final class SimulatedMachine {
   private long extraDiskNanos;
   private double ioErrorProbability;
   private boolean isCongested;
+  private Set<Integer> congestedPeerIds = Set.of();
   private boolean runsNextRelease;
   private boolean isFileTransferBlocked;
   private boolean lacksObjectStore;
@@ -54,8 +55,12 @@ final class SimulatedMachine {
   }
 
   /** Returns whether the node's connections have room for heartbeats only. */
-  boolean isCongested() {
-    return isCongested;
+  boolean isCongested(int peerId) {
+    return isCongested || congestedPeerIds.contains(peerId);
+  }
+
+  void setCongestedPeerIds(Set<Integer> peerIds) {
+    congestedPeerIds = peerIds;
   }
 
   void setCongested(boolean congested) {

@@ -221,7 +221,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
 
   @Override
   public boolean isWritable(int nodeId) {
-    return !machine.isCongested();
+    return !machine.isCongested(nodeId);
   }
 
   @Override

@@ -1,0 +1,122 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadOptions;
+import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.simulation.SimulatedNetwork.Link;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two followers commit what both have synced, so a leader need not wait until one knows. */
+final class FollowersCommitTest {
+  private final DirectedCluster nodes = new DirectedCluster(3, 1);
+  private final int leaderId = getGroup(1).getLeaderId();
+  private final int firstId = nodes.listNodesExcept(List.of(leaderId)).getFirst();
+  private final int secondId = nodes.listNodesExcept(List.of(leaderId)).getLast();
+  private SimulatedClient client;
+  private long entryIndex;
+
+  @BeforeEach
+  void applyPipeline() {
+    nodes.applyPipeline(1, SimulatedPipeline.createFile("card", 1));
+    nodes.waitUntilReady("card", 1);
+    client = nodes.connectClient();
+    entryIndex = getGroup(leaderId).getLastIndex() + 1;
+  }
+
+  @AfterEach
+  void closeCluster() {
+    nodes.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followersAnswerAtAnOffsetThatOnlyTheLeaderKnewToBeCommitted(boolean isLatest) {
+    getMachine(leaderId).setExtraDiskNanos(SECOND);
+    sendEntryAndCutLeadersLinks();
+    nodes.waitUntil(() -> getGroup(leaderId).getReadableIndex() == entryIndex);
+    assertThat(getGroup(firstId).getCommitIndex()).isLessThan(entryIndex);
+
+    assertThat(readKey(firstId, isLatest))
+        .isInstanceOfSatisfying(
+            Response.Context.class, answer -> assertThat(answer.offset()).isOne());
+  }
+
+  @Test
+  void followersDoNotCommitWhatOnlyOneHasSynced() {
+    getMachine(leaderId).setExtraDiskNanos(SECOND);
+    getMachine(secondId).setExtraDiskNanos(SECOND);
+    sendEntryAndCutLeadersLinks();
+
+    assertThat(readKey(firstId, false)).isInstanceOf(Response.Failure.class);
+    assertThat(readKey(secondId, false)).isInstanceOf(Response.Failure.class);
+  }
+
+  /** The leader's connection is full, so it sends the entry to the first follower only. */
+  @Test
+  void leaderServesNoEntryThatItsFollowersCouldNotCommit() {
+    getMachine(leaderId).setExtraDiskNanos(20 * MILLISECOND);
+    getMachine(leaderId).setCongestedPeerIds(Set.of(secondId));
+    startDecision();
+    nodes.waitUntil(() -> getGroup(firstId).getLastIndex() == entryIndex);
+    nodes.cluster.getNetwork().cutLink(new Link(leaderId, firstId));
+
+    nodes.waitUntil(() -> getGroup(leaderId).getCommitIndex() == entryIndex);
+
+    assertThat(getGroup(leaderId).getReadableIndex()).isLessThan(entryIndex);
+  }
+
+  /** The followers' replies still reach the leader. */
+  private void sendEntryAndCutLeadersLinks() {
+    startDecision();
+    for (int followerId : List.of(firstId, secondId)) {
+      nodes.waitUntil(() -> getGroup(followerId).getLastIndex() == entryIndex);
+    }
+    nodes.cluster.getNetwork().cutLink(new Link(leaderId, firstId));
+    nodes.cluster.getNetwork().cutLink(new Link(leaderId, secondId));
+  }
+
+  private void startDecision() {
+    Map<String, Object> payment =
+        Map.of("event_id", 1, "event_time", nodes.timeline.getWallMillis(), "card", "c-1");
+    client.runOnLoop(
+        () ->
+            client
+                .getCore()
+                .decide(
+                    client.encodePayment(payment),
+                    false,
+                    List.of(KeyRead.ofEvent("card")),
+                    ReadOptions.DEFAULT,
+                    _ -> {}));
+  }
+
+  /** A session read requires the event's offset. Either waits for 60 ms at most. */
+  private Response readKey(int nodeId, boolean isLatest) {
+    return nodes.sendRequest(
+        nodeId,
+        new Request.Read(1, 0, "card", 1, "c-1".getBytes(UTF_8), isLatest ? 0 : 1, isLatest, 60));
+  }
+
+  private SimulatedMachine getMachine(int nodeId) {
+    return nodes.cluster.getMachines().get(nodeId - 1);
+  }
+
+  private RaftGroup getGroup(int nodeId) {
+    return NodeInspector.findGroup(nodes.cluster.findProcess(nodeId).getNode(), 0);
+  }
+}
