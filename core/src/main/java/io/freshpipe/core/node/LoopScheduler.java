@@ -48,6 +48,8 @@ final class LoopScheduler {
 
   /** The kinds of work, with the time for which each yields to later arrivals. */
   enum Priority {
+    /** The reads at positions that have committed, and the records before those. */
+    POSITION(0),
     TIMER(0),
     /** Committed records. An unfinished step keeps its deadline. */
     STAGE(0),
@@ -89,6 +91,7 @@ final class LoopScheduler {
 
   void scheduleStep(Priority priority, Step step) {
     if (sharedQueue != null
+        && getQueue(Priority.POSITION).isEmpty()
         && getQueue(Priority.STAGE).isEmpty()
         && getQueue(Priority.CATCH_UP).isEmpty()) {
       precedingTaskSequence = sharedQueue.getLastSequence();
@@ -141,6 +144,19 @@ final class LoopScheduler {
     }
   }
 
+  boolean hasPositionSteps() {
+    return !getQueue(Priority.POSITION).isEmpty() && canRun(Priority.POSITION, 0);
+  }
+
+  /** Runs a slice of only {@link Priority#POSITION}. */
+  void runPositionSteps() {
+    long nowNanos = clock.getMonotonicNanos();
+    sliceEndNanos = nowNanos + SLICE_NANOS;
+    while (nowNanos < sliceEndNanos && hasPositionSteps()) {
+      nowNanos = runEntry(getQueue(Priority.POSITION).element(), nowNanos);
+    }
+  }
+
   /** Returns the time at which the step ended. */
   private long runEntry(Entry entry, long startNanos) {
     Priority priority = entry.priority();
@@ -178,7 +194,7 @@ final class LoopScheduler {
   private boolean canRun(Priority priority, long nowNanos) {
     return switch (priority) {
       case TIMER, HOUSEKEEPING -> true;
-      case STAGE, CATCH_UP ->
+      case POSITION, STAGE, CATCH_UP ->
           sharedQueue == null || !sharedQueue.hasReplayTaskThrough(precedingTaskSequence);
       case INACTIVE_GROUP -> inactivePermits.computeWaitNanos(nowNanos) == 0;
     };

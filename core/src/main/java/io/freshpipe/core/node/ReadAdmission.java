@@ -9,10 +9,11 @@ import java.util.concurrent.atomic.AtomicLong;
  * Sheds the reads that an overloaded shard could not answer in time, before any work on them. See
  * journal/decision-overload.md.
  *
- * <p>A decision with {@code write} waits in the event loop's queue several times. So the longer the
- * writes wait there, the fewer {@linkplain Read#rank ranks} get their positions, and every shard
- * sheds the same decisions first. A short stall sheds nothing, since its queue drains in time: the
- * loop must be saturated, and the overload must have lasted for half of the read's timeout.
+ * <p>A decision with {@code write} waits in the event loop's queue. The longer their writes wait
+ * there, the fewer {@linkplain Read#rank ranks} get their positions, and every shard sheds the same
+ * decisions first. A short stall sheds nothing, since its queue drains in time: the loop must be
+ * saturated, and the overload must have lasted for longer than a young collection or a hypervisor
+ * usually slows a node, and for half of the read's timeout.
  */
 final class ReadAdmission {
   static final String EXPIRED_MESSAGE = "the read's timeout passed in the node's queue";
@@ -41,6 +42,9 @@ final class ReadAdmission {
 
   /** The load is a mean of half a second, so it shows a sudden overload later than this. */
   private static final long MAX_STANDING_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** A refusal saves little, and the client's limit would outlast a shorter overload. */
+  private static final long MIN_OVERLOAD_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   /** The client's default, for a read that names none. */
   private static final int DEFAULT_TIMEOUT_MILLIS = 1000;
@@ -108,7 +112,8 @@ final class ReadAdmission {
     if (meanDelayNanos - (nowNanos - sampledNanos) <= maxDelayNanos
         || (loadPercent < SATURATED_LOAD_PERCENT
             && nowNanos - standingStartNanos < MAX_STANDING_NANOS)
-        || nowNanos - overloadStartNanos < TimeUnit.MILLISECONDS.toNanos(timeoutMillis) / 2) {
+        || nowNanos - overloadStartNanos
+            < Math.max(MIN_OVERLOAD_NANOS, TimeUnit.MILLISECONDS.toNanos(timeoutMillis) / 2)) {
       return true;
     }
     holdEndNanos = nowNanos + OVERLOAD_HOLD_NANOS;

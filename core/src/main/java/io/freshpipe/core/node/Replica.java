@@ -69,6 +69,7 @@ final class Replica implements PartitionLog.Downstream {
   private final PositionFinder positions;
   private final Set<Priority> scheduledGroupSteps = EnumSet.noneOf(Priority.class);
   private boolean isScheduled;
+  private boolean isPositionStepScheduled;
   private boolean hasPendingWork;
   // Whether the index was behind the log after the last batch or tick.
   private boolean hasBacklog;
@@ -199,8 +200,20 @@ final class Replica implements PartitionLog.Downstream {
   }
 
   private void onPositionFound() {
-    requestTicks();
-    scheduleStages();
+    if (!isPositionStepScheduled) {
+      isPositionStepScheduled = true;
+      scheduler.scheduleAction(Priority.POSITION, this::runPositionStep);
+    }
+  }
+
+  /** Applies one batch, which usually has all records before the positions. */
+  private void runPositionStep(long nowNanos) {
+    isPositionStepScheduled = false;
+    hasPendingWork = true;
+    runPendingWork(nowNanos);
+    if (reads.hasWaitingReads()) {
+      requestTicks();
+    }
   }
 
   private void scheduleStages() {
@@ -389,8 +402,9 @@ final class Replica implements PartitionLog.Downstream {
     readRate.incrementCount();
     if (read.isBeforeEvent()) {
       positions.submitRead(read, reply);
-      requestTicks();
+      leaveIdleState();
       if (positions.hasSearches()) {
+        requestTicks();
         scheduleStages();
       }
       return;

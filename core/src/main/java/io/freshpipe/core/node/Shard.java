@@ -209,11 +209,9 @@ public final class Shard {
 
   /** Like {@link #onClientRequest}, after {@code queuedNanos} in the event loop's queue. */
   public void onQueuedRequest(Request request, Consumer<Response> reply, long queuedNanos) {
-    if (request instanceof Request.Write write) {
+    if (request instanceof Request.Write write && write.isDecision()) {
       context.getReadAdmission().recordQueueDelay(queuedNanos, context.getNowNanos());
-      if (write.isDecision()) {
-        getDecisionMetrics().recordWait(DecisionMetrics.Wait.QUEUE, queuedNanos);
-      }
+      getDecisionMetrics().recordWait(DecisionMetrics.Wait.QUEUE, queuedNanos);
     }
     long queuedMillis = TimeUnit.NANOSECONDS.toMillis(queuedNanos);
     if (!(request instanceof Request.Read read)
@@ -310,6 +308,7 @@ public final class Shard {
     commitPoller.startDuePoll(nowNanos);
     routing.completeConfirmations(nowNanos);
     ticker.startDueTick(nowNanos);
+    scheduler.runPositionSteps();
     long sliceDeadlineNanos = scheduler.runSlice();
     context.runFlush(nowNanos);
     boolean hasBackfill = context.getBackfillScheduler().runNextAppend();
@@ -323,6 +322,25 @@ public final class Shard {
         commitPoller.getDeadlineNanos(),
         Math.min(
             pacer.getTickDeadlineNanos(), context.getReplication().updateFlushDeadline(nowNanos)));
+  }
+
+  /** Runs the part of {@link #runDutyCycle} on which decisions wait. That must follow later. */
+  public void runUrgentWork() {
+    control.applyState();
+    long nowNanos = context.getNowNanos();
+    commitPoller.startDuePoll(nowNanos);
+    context.runFlush(nowNanos);
+    scheduler.runPositionSteps();
+  }
+
+  /** Returns the monotonic time at which {@link #runUrgentWork} is due. */
+  public long getUrgentDeadlineNanos() {
+    long nowNanos = context.getNowNanos();
+    return scheduler.hasPositionSteps()
+        ? Long.MIN_VALUE
+        : Math.min(
+            commitPoller.getDeadlineNanos(),
+            context.getReplication().getUrgentDeadlineNanos(nowNanos));
   }
 
   /** Applies the cached metadata, once the WAL's groups are open. It blocks. */

@@ -236,10 +236,24 @@ final class ShardReplication implements RaftHost {
         || network.hasScheduledFrames();
   }
 
+  /** Returns when {@link #runFlush} has work, which the end of a sync can make earlier. */
+  long getUrgentDeadlineNanos(long nowNanos) {
+    return isSendDue(nowNanos) || hasLateReplies() ? Long.MIN_VALUE : updateFlushDeadline(nowNanos);
+  }
+
+  private boolean isSendDue(long nowNanos) {
+    return pacer.isSendDue(wal.getLatency().getPendingBatchCount(), nowNanos);
+  }
+
+  /** Returns whether replies to urgent frames have missed the frames of their flush. */
+  private boolean hasLateReplies() {
+    return !syncedFrameNanos.isEmpty() && !pacer.isFlushing();
+  }
+
   /** Starts a flush if one is due, and sends its frames once those are. */
   void runFlush(Supplier<MetadataStamp> stamp, long nowNanos) {
     startDueFlush(nowNanos);
-    if (pacer.isSendDue(wal.getLatency().getPendingBatchCount(), nowNanos)) {
+    if (isSendDue(nowNanos)) {
       // The next flush syncs these entries, while the followers do.
       boolean hasUnsyncedAppends = canFollowersCommit && runUrgentAppends();
       pacer.finishFlush(sendFrames(stamp.get()));
@@ -249,8 +263,7 @@ final class ShardReplication implements RaftHost {
       if (urgentFlushNanos != NO_FLUSH) {
         metrics.recordWait(Wait.SEND, getNowNanos() - urgentFlushNanos);
       }
-    } else if (!syncedFrameNanos.isEmpty() && !pacer.isFlushing()) {
-      // These replies have missed the frames of their flush.
+    } else if (hasLateReplies()) {
       sendFrames(stamp.get());
     }
   }

@@ -1,6 +1,7 @@
 package io.freshpipe.core.raft;
 
 import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.runtime.ReplicationCallback;
 import io.freshpipe.core.runtime.WalDevice;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
@@ -167,7 +168,7 @@ public final class SharedWal {
     batch.clearAndTrim();
     submittedBytes += bytes.length;
     latency.recordSubmittedBatch(clock.getMonotonicNanos());
-    Runnable onDurable =
+    ReplicationCallback onDurable =
         () -> {
           durableBytes += bytes.length;
           latency.recordDurableBatch(clock.getMonotonicNanos());

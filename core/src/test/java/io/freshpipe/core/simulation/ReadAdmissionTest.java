@@ -122,7 +122,7 @@ class ReadAdmissionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 100, 1", "150, 80, 0"})
+  @CsvSource({"1000, 100, 1", "150, 80, 0", "300, 150, 1", "2000, 450, 1"})
   void shortStallShedsNoDecisionThatCanWait(int timeoutMillis, int stallMillis, double addedLoad) {
     leader.getClock().setLoopLoad(addedLoad);
     nodes.timeline.runFor(2 * SECOND);
@@ -130,6 +130,19 @@ class ReadAdmissionTest {
     nodes.timeline.schedule(stallMillis * MILLISECOND, leader::resume);
 
     List<Outcome> outcomes = sendDecisions(CAPACITY / 2, 1000, timeoutMillis);
+    nodes.timeline.runFor(SECOND);
+
+    assertThat(outcomes).allMatch(Outcome::isAnswered);
+  }
+
+  @Test
+  void shortStallSoonAfterAnOverloadShedsNoDecision() {
+    sendDecisions(2 * CAPACITY, 2000, 150);
+    sendDecisions(CAPACITY / 4, 1200, 150);
+    leader.pause();
+    nodes.timeline.schedule(80 * MILLISECOND, leader::resume);
+
+    List<Outcome> outcomes = sendDecisions(CAPACITY / 2, 500, 150);
     nodes.timeline.runFor(SECOND);
 
     assertThat(outcomes).allMatch(Outcome::isAnswered);

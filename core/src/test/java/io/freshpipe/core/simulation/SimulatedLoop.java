@@ -1,5 +1,6 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.core.node.Shard;
 import io.freshpipe.core.runtime.ShardId;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
@@ -89,6 +90,12 @@ final class SimulatedLoop implements Executor {
 
   private void runStep(Runnable action) {
     action.run();
+    // A loop that is behind runs this work before the whole cycle.
+    Shard ownShard = process.getNode().getShards().get(shard.index());
+    if (!queuedActions.isEmpty()
+        && ownShard.getUrgentDeadlineNanos() <= process.getClock().getMonotonicNanos()) {
+      ownShard.runUrgentWork();
+    }
     cluster.getObserver().observeNode(process);
     runDutyCycle();
   }

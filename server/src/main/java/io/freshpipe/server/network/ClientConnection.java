@@ -16,8 +16,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.concurrent.Future;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -64,8 +62,6 @@ final class ClientConnection extends FrameHandler {
   private boolean flushScheduled;
   private int outstandingCount;
   private int unsentFrameCount;
-  // A read before an event overtakes other connections' queued requests, but not these.
-  private int queuedFrameCount;
   private boolean hasExceededUnsentLimit;
 
   ClientConnection(
@@ -142,7 +138,7 @@ final class ClientConnection extends FrameHandler {
       return;
     }
     closeIfUnauthenticated();
-    List<Runnable> queuedRequests = new ArrayList<>();
+    QueuedRequests queuedRequests = new QueuedRequests(loop);
     while (reader.hasRemaining() && !isClosed()) {
       if (++outstandingCount > MAX_OUTSTANDING_REQUESTS) {
         // Refusing one write could let a later one of the same key overtake it.
@@ -163,9 +159,8 @@ final class ClientConnection extends FrameHandler {
     }
   }
 
-  /** A frame's {@code queuedRequests} run in one step, so that their responses share a frame. */
   private void serveRequest(
-      Principal sender, Request request, int byteCount, List<Runnable> queuedRequests) {
+      Principal sender, Request request, int byteCount, QueuedRequests queuedRequests) {
     RequestAuthorizer.Refusal refusal = authorizer.authorizeRequest(sender, request);
     if (refusal == null || refusal.code() == ErrorCode.FORBIDDEN) {
       auditLog.logRequest(sender, channel.remoteAddress(), request, refusal != null);
@@ -182,22 +177,11 @@ final class ClientConnection extends FrameHandler {
     }
     requestAccount.addBytes(byteCount);
     Runnable submission = () -> submitRequest(request, byteCount);
-    if (request instanceof Request.ReadClock
-        || (request instanceof Request.Read read
-            && (queuedFrameCount == 0 || !read.isBeforeEvent()))) {
-      loop.runCallback(submission);
+    if (QueuedRequests.mustWait(request)) {
+      queuedRequests.addRequest(request, submission);
     } else {
-      if (queuedRequests.isEmpty()) {
-        queuedFrameCount++;
-        loop.enqueueCallback(() -> serveQueuedRequests(queuedRequests));
-      }
-      queuedRequests.add(submission);
+      loop.runCallback(submission);
     }
-  }
-
-  private void serveQueuedRequests(List<Runnable> requests) {
-    queuedFrameCount--;
-    requests.forEach(Runnable::run);
   }
 
   private void submitRequest(Request request, int byteCount) {

@@ -1,6 +1,7 @@
 package io.freshpipe.server.network;
 
 import io.freshpipe.core.runtime.PeerTransport;
+import io.freshpipe.core.runtime.ReplicationCallback;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -126,7 +127,7 @@ public final class NettyPeerTransport implements PeerTransport {
   }
 
   void deliverFrame(byte[] frame) {
-    loop.enqueueCallback(decoder.apply(frame));
+    loop.enqueueCallback((ReplicationCallback) decoder.apply(frame)::run);
   }
 
   /** Resolves a peer's address off the event loop, and runs one callback on it. */

@@ -1,6 +1,7 @@
 package io.freshpipe.server.network;
 
 import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.runtime.ReplicationCallback;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
@@ -13,7 +14,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * became due, in short slices between polls of the sockets. Reads run at once, up to a budget of
  * time between two slices, and otherwise wait in the {@link ReadBacklog}. Connections are flushed
  * before and after each slice, so that one frame carries all that it produced.
+ *
+ * <p>A decision with {@code write} passes through its leader's loop six times. So once the loop is
+ * behind, the steps of decisions overtake other work, and the later steps overtake the first. A
+ * decision then waits for the backlog at most once. See journal/decision-chain.md.
  */
 public final class NodeLoop implements Executor {
   private static final long MAX_TIMER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -44,6 +48,15 @@ public final class NodeLoop implements Executor {
 
   private static final long MAX_SLICE_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
+  /** A loop that is less behind keeps the order of arrival, which makes larger batches. */
+  private static final long MIN_BACKLOG_NANOS = MAX_SLICE_NANOS;
+
+  /** New decisions overtake other work until that is this much older. */
+  private static final long DECISION_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** The same for peers' frames, ends of syncs, flushes and the answers at positions. */
+  private static final long COMMIT_LEAD_NANOS = 4 * DECISION_LEAD_NANOS;
+
   private static final double MIN_READ_RATIO = 0.5;
   private static final double MAX_READ_RATIO = 4;
 
@@ -52,22 +65,24 @@ public final class NodeLoop implements Executor {
   private final Consumer<Throwable> onFailure;
   private final Runnable sliceTask = this::runGuardedSlice;
 
-  private final Queue<QueuedCallback> queuedCallbacks = new ArrayDeque<>();
+  private final CallbackQueue replicationCallbacks = new CallbackQueue();
+  private final CallbackQueue decisionCallbacks = new CallbackQueue();
+  private final CallbackQueue otherCallbacks = new CallbackQueue();
   private final Runnable timerTask = this::onTimer;
   private final Queue<Runnable> flushActions = new ArrayDeque<>();
 
   private final ReadBacklog readBacklog = new ReadBacklog();
   private long readBudgetNanos;
-  private @Nullable LongSupplier dutyCycle;
+  private @Nullable DutyCycle dutyCycle;
   private @Nullable Future<?> timer;
   private long timerDeadlineNanos;
 
   private boolean isSliceRequested;
   private long cycleDeadlineNanos;
+  // Since when the cycle's urgent work has been due, while the loop is behind.
+  private long urgentSinceNanos = Long.MAX_VALUE;
   // When the running callback or read was queued.
   private long runningQueuedNanos = Long.MAX_VALUE;
-
-  private record QueuedCallback(Runnable callback, long queuedNanos) {}
 
   /** Creates a loop. {@code onFailure} receives whatever the node throws, and must stop it. */
   public NodeLoop(EventLoop eventLoop, NodeClock clock, Consumer<Throwable> onFailure) {
@@ -78,10 +93,8 @@ public final class NodeLoop implements Executor {
 
   /**
    * Starts to run a node. Callbacks are deferred until then, since another thread constructs it.
-   *
-   * @param nodeDutyCycle returns the monotonic deadline of its next run
    */
-  public void startNode(LongSupplier nodeDutyCycle) {
+  public void startNode(DutyCycle nodeDutyCycle) {
     eventLoop.execute(
         () -> {
           dutyCycle = nodeDutyCycle;
@@ -134,7 +147,17 @@ public final class NodeLoop implements Executor {
 
   /** Calls into the node after the queued callbacks. Only the event loop may call this. */
   void enqueueCallback(Runnable callback) {
-    queuedCallbacks.add(new QueuedCallback(callback, clock.getMonotonicNanos()));
+    enqueueCallback(
+        callback instanceof ReplicationCallback ? replicationCallbacks : otherCallbacks, callback);
+  }
+
+  /** Does the same for the writes of decisions, and the reads before them. */
+  void enqueueDecisions(Runnable callback) {
+    enqueueCallback(decisionCallbacks, callback);
+  }
+
+  private void enqueueCallback(CallbackQueue queue, Runnable callback) {
+    queue.addCallback(callback, clock.getMonotonicNanos());
     requestSlice();
   }
 
@@ -226,7 +249,7 @@ public final class NodeLoop implements Executor {
     isSliceRequested = false;
   }
 
-  private void runDueWork(LongSupplier cycle) {
+  private void runDueWork(DutyCycle cycle) {
     long nowNanos = clock.getMonotonicNanos();
     long startNanos = nowNanos;
     long latenessNanos = nowNanos - Math.min(nowNanos, getNextDeadlineNanos());
@@ -234,17 +257,51 @@ public final class NodeLoop implements Executor {
     for (;
         getNextDeadlineNanos() <= nowNanos && nowNanos < endNanos;
         nowNanos = clock.getMonotonicNanos()) {
-      QueuedCallback next = queuedCallbacks.peek();
-      if (next != null && next.queuedNanos() <= cycleDeadlineNanos) {
-        runQueued(queuedCallbacks.remove().callback(), next.queuedNanos());
-        cycleDeadlineNanos = Math.min(cycleDeadlineNanos, nowNanos);
-      } else {
-        cycleDeadlineNanos = cycle.getAsLong();
-      }
+      runNextStep(cycle, nowNanos);
     }
     double readRatio =
         Math.clamp(EQUAL_SHARE_LATENESS_NANOS / latenessNanos, MIN_READ_RATIO, MAX_READ_RATIO);
     readBudgetNanos = (long) (readRatio * Math.max(MAX_SLICE_NANOS, nowNanos - startNanos));
+  }
+
+  /** Runs the step whose deadline, less its lead, is the earliest. One must be due. */
+  private void runNextStep(DutyCycle cycle, long nowNanos) {
+    boolean isBehind = nowNanos - getNextDeadlineNanos() > MIN_BACKLOG_NANOS;
+    if (isBehind
+        && urgentSinceNanos == Long.MAX_VALUE
+        && cycle.getUrgentDeadlineNanos() <= nowNanos) {
+      urgentSinceNanos = nowNanos;
+    }
+    long commitLeadNanos = isBehind ? COMMIT_LEAD_NANOS : 0;
+    long replicationNanos = replicationCallbacks.getFirstQueuedNanos() - commitLeadNanos;
+    long urgentNanos = urgentSinceNanos - commitLeadNanos;
+    long decisionNanos =
+        decisionCallbacks.getFirstQueuedNanos() - (isBehind ? DECISION_LEAD_NANOS : 0);
+    long otherNanos = otherCallbacks.getFirstQueuedNanos();
+    long firstNanos =
+        Math.min(
+            Math.min(replicationNanos, urgentNanos),
+            Math.min(decisionNanos, Math.min(otherNanos, cycleDeadlineNanos)));
+    if (firstNanos == replicationNanos) {
+      runFirstCallback(replicationCallbacks);
+    } else if (firstNanos == urgentNanos) {
+      urgentSinceNanos = Long.MAX_VALUE;
+      cycle.runUrgentWork();
+    } else if (firstNanos == decisionNanos) {
+      runFirstCallback(decisionCallbacks);
+    } else if (firstNanos == otherNanos) {
+      runFirstCallback(otherCallbacks);
+    } else {
+      urgentSinceNanos = Long.MAX_VALUE;
+      cycleDeadlineNanos = cycle.runCycle();
+      return;
+    }
+    cycleDeadlineNanos = Math.min(cycleDeadlineNanos, nowNanos);
+  }
+
+  private void runFirstCallback(CallbackQueue queue) {
+    long queuedNanos = queue.getFirstQueuedNanos();
+    runQueued(queue.takeCallback(), queuedNanos);
   }
 
   private static long computeSliceNanos(long latenessNanos) {
@@ -254,8 +311,10 @@ public final class NodeLoop implements Executor {
   }
 
   private long getNextDeadlineNanos() {
-    QueuedCallback next = queuedCallbacks.peek();
-    return next == null ? cycleDeadlineNanos : Math.min(next.queuedNanos(), cycleDeadlineNanos);
+    return Math.min(
+        Math.min(cycleDeadlineNanos, otherCallbacks.getFirstQueuedNanos()),
+        Math.min(
+            decisionCallbacks.getFirstQueuedNanos(), replicationCallbacks.getFirstQueuedNanos()));
   }
 
   private void runFlushActions() {

@@ -63,20 +63,16 @@ final class RequestDispatcher implements BiConsumer<Request, Consumer<Response>>
       shardLoop.getEventLoop().execute(() -> serveCalls(batch));
     }
 
-    /** A read overtakes the queued work, unless it must follow the write of its event. */
     private void serveCalls(List<Call> batch) {
-      List<Call> queuedCalls = new ArrayList<>();
+      QueuedRequests queuedRequests = new QueuedRequests(shardLoop);
       for (Call call : batch) {
-        if (call.request() instanceof Request.Read read && !read.isBeforeEvent()) {
+        if (QueuedRequests.mustWait(call.request())) {
+          queuedRequests.addRequest(call.request(), () -> serveCall(call));
+        } else if (call.request() instanceof Request.Read read) {
           shardLoop.submitRead(read, createReply(call), handler);
-        } else if (call.request() instanceof Request.ReadClock) {
-          shardLoop.runCallback(() -> serveCall(call));
         } else {
-          queuedCalls.add(call);
+          shardLoop.runCallback(() -> serveCall(call));
         }
-      }
-      if (!queuedCalls.isEmpty()) {
-        shardLoop.enqueueCallback(() -> queuedCalls.forEach(this::serveCall));
       }
     }
 

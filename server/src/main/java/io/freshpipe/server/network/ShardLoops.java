@@ -38,6 +38,28 @@ public final class ShardLoops {
   private final List<NettyPeerTransport> transports = new ArrayList<>();
   private volatile List<Shard> shards = List.of();
 
+  private record ShardCycle(Shard shard, StallMonitor monitor, Runnable afterCycle)
+      implements DutyCycle {
+    @Override
+    public long runCycle() {
+      // A loop runs a cycle on every tick, so it is never idle for long.
+      monitor.beginStep();
+      long deadlineNanos = shard.runDutyCycle();
+      afterCycle.run();
+      return deadlineNanos;
+    }
+
+    @Override
+    public void runUrgentWork() {
+      shard.runUrgentWork();
+    }
+
+    @Override
+    public long getUrgentDeadlineNanos() {
+      return shard.getUrgentDeadlineNanos();
+    }
+  }
+
   public ShardLoops(int shardCount, NodeClock clock, PeerDirectory peers) {
     this.clock = clock;
     for (ShardId shard : ShardId.listShards(shardCount)) {
@@ -64,19 +86,13 @@ public final class ShardLoops {
   public void startNode(Node node, Runnable afterControlCycle) {
     shards = node.getShards();
     for (Shard shard : node.getShards()) {
-      StallMonitor monitor = new StallMonitor(getThreadName(shard.getId()));
       getTransport(shard.getId()).startReceiving(shard::decodePeerFrame);
       getLoop(shard.getId())
           .startNode(
-              () -> {
-                // A loop runs a cycle on every tick, so it is never idle for long.
-                monitor.beginStep();
-                long deadlineNanos = shard.runDutyCycle();
-                if (shard.getId().hasControlPlane()) {
-                  afterControlCycle.run();
-                }
-                return deadlineNanos;
-              });
+              new ShardCycle(
+                  shard,
+                  new StallMonitor(getThreadName(shard.getId())),
+                  shard.getId().hasControlPlane() ? afterControlCycle : () -> {}));
     }
   }
 

@@ -3,6 +3,7 @@ package io.freshpipe.server.network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.runtime.ReplicationCallback;
 import io.freshpipe.protocol.message.Request;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ class NodeLoopOrderTest {
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final List<String> events = new ArrayList<>();
   private final List<Long> cycleDeadlines = new ArrayList<>();
+  private long urgentDeadlineNanos = Long.MAX_VALUE;
   private final ManualClock clock = new ManualClock();
   private final NodeLoop loop =
       new NodeLoop(channel.eventLoop(), clock, failure -> events.add(failure.toString()));
@@ -42,9 +44,23 @@ class NodeLoopOrderTest {
   @BeforeEach
   void startNode() {
     loop.startNode(
-        () -> {
-          events.add("cycle");
-          return cycleDeadlines.isEmpty() ? Long.MAX_VALUE : cycleDeadlines.removeFirst();
+        new DutyCycle() {
+          @Override
+          public long runCycle() {
+            events.add("cycle");
+            return cycleDeadlines.isEmpty() ? Long.MAX_VALUE : cycleDeadlines.removeFirst();
+          }
+
+          @Override
+          public void runUrgentWork() {
+            events.add("urgent work");
+            urgentDeadlineNanos = Long.MAX_VALUE;
+          }
+
+          @Override
+          public long getUrgentDeadlineNanos() {
+            return urgentDeadlineNanos;
+          }
         });
     runLoop();
     events.clear();
@@ -113,6 +129,42 @@ class NodeLoopOrderTest {
     assertThat(events).hasSize(14);
     assertThat(events.indexOf("first")).isEqualTo(4);
     assertThat(events.indexOf("second")).isEqualTo(9);
+  }
+
+  @Test
+  void loopThatIsBehindRunsTheLaterStepsOfDecisionsFirst() {
+    enqueueEachKind(20 * MILLISECOND);
+
+    assertThat(events).containsExactly("sync", "urgent work", "decision", "write", "cycle");
+  }
+
+  @Test
+  void loopThatIsOnTimeKeepsTheOrderOfArrival() {
+    enqueueEachKind(1000);
+
+    assertThat(events).containsExactly("write", "decision", "sync", "cycle");
+  }
+
+  @Test
+  void decisionsDoNotStarveOtherWork() {
+    enqueueEachKind(300 * MILLISECOND);
+
+    assertThat(events).startsWith("write", "decision", "sync");
+  }
+
+  /** The end of the sync makes the cycle's urgent work due. */
+  private void enqueueEachKind(long gapNanos) {
+    loop.enqueueCallback(() -> events.add("write"));
+    clock.nowNanos += gapNanos;
+    loop.enqueueDecisions(() -> events.add("decision"));
+    clock.nowNanos += gapNanos;
+    loop.enqueueCallback(
+        (ReplicationCallback)
+            () -> {
+              events.add("sync");
+              urgentDeadlineNanos = clock.nowNanos;
+            });
+    runLoop();
   }
 
   private void enqueueFrame(String name, long durationNanos) {
