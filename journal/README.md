@@ -80,6 +80,7 @@ Each entry records one decision or measurement as it was made: the problem, the 
 - [The cycle between `client` and `client.routing`](client-package-cycle.md)
 - [Concurrent calls in the Python client](python-concurrency.md)
 - [A sidecar](sidecar.md)
+- [Kubernetes](kubernetes.md)
 - [Index nodes, or the index on the replicas](index-nodes.md)
 
 ## Rows and features

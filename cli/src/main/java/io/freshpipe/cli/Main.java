@@ -20,6 +20,7 @@ import io.freshpipe.cli.backfill.TableCommand;
 import io.freshpipe.cli.bench.BenchCommand;
 import io.freshpipe.cli.bench.DemoCommand;
 import io.freshpipe.cli.cluster.ClusterCommand;
+import io.freshpipe.cli.deploy.ChartCommand;
 import io.freshpipe.cli.deploy.InitCommand;
 import io.freshpipe.cli.export.CompareCommand;
 import io.freshpipe.cli.export.ExplainCommand;
@@ -64,6 +65,7 @@ public final class Main {
           InitCommand.class,
           NodeCommand.class,
           SidecarCommand.class,
+          ChartCommand.class,
           FormatCommand.class,
           ApplyCommand.class,
           ReplayCommand.class,

@@ -112,12 +112,12 @@ final class CertificateAuthority {
   }
 
   /**
-   * Issues a certificate for {@code host}, and for loopback, so that a check on the node's machine
+   * Issues a certificate for {@code hosts}, and for loopback, so that a check on the node's machine
    * can verify it.
    */
-  PemPair issueCertificate(String clusterId, int nodeId, String host) throws IOException {
+  PemPair issueCertificate(String clusterId, int nodeId, String... hosts) throws IOException {
     GeneralName[] names =
-        Stream.of(host, "localhost", NodeConfigFile.LOOPBACK_HOST)
+        Stream.concat(Stream.of(hosts), Stream.of("localhost", NodeConfigFile.LOOPBACK_HOST))
             .distinct()
             .map(
                 name ->

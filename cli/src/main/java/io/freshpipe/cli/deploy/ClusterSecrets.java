@@ -27,10 +27,11 @@ import java.util.stream.Stream;
  * token.
  */
 public final class ClusterSecrets {
-  private static final String CA_FILE = "ca.pem";
-  private static final String CERTIFICATE_FILE = "node.pem";
-  private static final String KEY_FILE = "node.key";
-  private static final String TOKENS_FILE = "tokens.yaml";
+  static final String CA_FILE = "ca.pem";
+  static final String CERTIFICATE_FILE = "node.pem";
+  static final String KEY_FILE = "node.key";
+  static final String TOKENS_FILE = "tokens.yaml";
+
   private static final String LINKS_FILE = "ca-links.pem";
   private static final String OLD_AUTHORITIES_FILE = "ca-old.pem";
   private static final String LAST_ID_FILE = "last-node-id";
@@ -85,8 +86,8 @@ public final class ClusterSecrets {
    * Writes a new key and certificate, the authority's certificate and the token hashes to a node's
    * directory.
    */
-  public void issueNodeFiles(String clusterId, int nodeId, String host) throws IOException {
-    CertificateAuthority.PemPair pair = loadAuthority().issueCertificate(clusterId, nodeId, host);
+  public void issueNodeFiles(String clusterId, int nodeId, String... hosts) throws IOException {
+    CertificateAuthority.PemPair pair = loadAuthority().issueCertificate(clusterId, nodeId, hosts);
     writeFile(root.resolve(LAST_ID_FILE), Math.max(nodeId, readLastNodeId()) + "\n", PUBLIC_MODE);
     Path directory = Files.createDirectories(getNodeDirectory(nodeId));
     writeFile(directory.resolve(KEY_FILE), pair.key(), SECRET_MODE);
@@ -161,6 +162,16 @@ public final class ClusterSecrets {
 
   void writeEndpoints(String yamlText) throws IOException {
     writeFile(getEndpointsFile(), yamlText, PUBLIC_MODE);
+  }
+
+  Path getRoot() {
+    return root;
+  }
+
+  /** Writes a file of the root that only its owner can read, and returns it. */
+  Path writeSecretFile(String name, String text) throws IOException {
+    writeFile(root.resolve(name), text, SECRET_MODE);
+    return root.resolve(name);
   }
 
   public boolean hasNodeFiles(int nodeId) {

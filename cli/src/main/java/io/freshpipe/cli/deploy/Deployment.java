@@ -24,9 +24,9 @@ import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 import tools.jackson.dataformat.yaml.YAMLWriteFeature;
 
-/** The node configurations in a directory of {@code init}. */
-final class Deployment {
-  private static final YAMLMapper YAML =
+/** The node configurations in a directory of {@code init --hosts}. */
+final class Deployment implements NodeIssuer {
+  static final YAMLMapper YAML =
       YAMLMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
@@ -160,12 +160,18 @@ final class Deployment {
   }
 
   /** Counts the nodes that only a configuration names too. */
-  int findHighestNodeId() throws IOException {
+  @Override
+  public int findHighestNodeId() throws IOException {
     return readKnownEndpoints().keySet().stream().reduce(secrets.findHighestNodeId(), Math::max);
   }
 
-  /** Fails if a node that is not revoked has no directory, since a change would omit it. */
-  void requireAllDirectories() throws IOException {
+  @Override
+  public String readClusterId() throws IOException {
+    return readFirstConfig().clusterId();
+  }
+
+  @Override
+  public void requireAllDirectories() throws IOException {
     for (int nodeId : secrets.listUnrevokedIds(findHighestNodeId())) {
       if (!Files.isDirectory(secrets.getNodeDirectory(nodeId))) {
         throw new CommandException(
@@ -195,7 +201,7 @@ final class Deployment {
   }
 
   /** Returns the configuration of the node with the lowest id. */
-  NodeConfig readFirstConfig() throws IOException {
+  private NodeConfig readFirstConfig() throws IOException {
     List<Integer> nodeIds = secrets.listNodeIds();
     if (nodeIds.isEmpty()) {
       throw new CommandException(
@@ -213,8 +219,8 @@ final class Deployment {
     return endpoints;
   }
 
-  /** Issues new files to each node that has a directory, and returns their number. */
-  int renewCertificates() throws IOException {
+  @Override
+  public int renewCertificates() throws IOException {
     List<NodeEndpoint> nodes = readEndpoints();
     String clusterId = CertificateAuthority.readClusterId(secrets.getCaFile());
     for (NodeEndpoint node : nodes) {

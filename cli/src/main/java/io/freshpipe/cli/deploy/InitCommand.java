@@ -33,7 +33,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "init",
     description = "Generates a cluster's certificates, tokens and node configurations.",
-    footer = {"%nExample:", "  freshpipe init --hosts pipe-a,pipe-b,pipe-c --output-dir kestrel"},
+    footer = {"%nExamples:", "  freshpipe init --hosts pipe-a,pipe-b,pipe-c --output-dir kestrel", "  freshpipe init --kubernetes kestrel --namespace fraud --output-dir kestrel"},
     sortOptions = false,
     subcommands = {
       UpdateCommand.AddNode.class,
@@ -46,14 +46,35 @@ import picocli.CommandLine.Spec;
     })
 @SuppressWarnings("NullAway.Init") // Fields are injected by picocli.
 public final class InitCommand implements Callable<Integer> {
+  private static final List<String> HOST_OPTIONS =
+      List.of("--hosts", "--index-hosts", "--nodes-per-host", "--base-port", "--zones", "--data-dir");
+  private static final List<String> KUBERNETES_OPTIONS = List.of("--namespace", "--nodes");
+
+  /** Leaves room in a DNS label for the suffixes of the chart's Jobs and their pods. */
+  private static final String RELEASE_PATTERN = "[a-z]([-a-z0-9]{0,38}[a-z0-9])?";
+
+  private static final String NAMESPACE_PATTERN = "[a-z0-9]([-a-z0-9]{0,61}[a-z0-9])?";
+
   @Spec CommandSpec spec;
 
   @Option(
       names = "--hosts",
       paramLabel = "HOST",
       split = ",",
-      description = "The machines' names or addresses, as nodes and clients reach them. Required.")
+      description = "The machines' names or addresses, as nodes and clients reach them.")
   List<String> hosts = new ArrayList<>();
+
+  @Option(
+      names = "--kubernetes",
+      paramLabel = "RELEASE",
+      description = "In place of --hosts: writes the Secret of this release of the Helm chart.")
+  @Nullable String release;
+
+  @Option(names = "--namespace", paramLabel = "NAME", description = "The release's namespace. Default: default.")
+  String namespace = "default";
+
+  @Option(names = "--nodes", paramLabel = "N", description = "The release's pods. Default: 3.")
+  int podCount = ClusterOptions.MIN_NODE_COUNT;
 
   @Option(
       names = "--index-hosts",
@@ -127,19 +148,78 @@ public final class InitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (hosts.isEmpty() || outputDirectory == null) {
-      throw new ParameterException(spec.commandLine(), "--hosts and --output-dir are required");
+    if ((hosts.isEmpty() && release == null) || outputDirectory == null) {
+      throw new ParameterException(
+          spec.commandLine(), "--hosts and --output-dir are required; --kubernetes can replace --hosts");
     }
-    List<NodeEndpoint> nodes = createEndpoints();
-    Map<String, Object> settings = createSettings(nodes);
-    try (Stream<Path> entries = Files.list(Files.createDirectories(outputDirectory))) {
+    for (String option : release == null ? KUBERNETES_OPTIONS : HOST_OPTIONS) {
       requireOption(
-          entries.findAny().isEmpty(), "--output-dir " + outputDirectory + " is not empty");
+          !spec.commandLine().getParseResult().hasMatchedOption(option),
+          option + (release == null ? " needs" : " cannot be combined with") + " --kubernetes");
     }
-    ClusterSecrets secrets = new ClusterSecrets(outputDirectory);
-    secrets.generateSecrets(clusterId);
-    Deployment deployment = new Deployment(secrets);
     PrintWriter output = spec.commandLine().getOut();
+    if (release == null) {
+      writeHostFiles(outputDirectory, output);
+    } else {
+      writeKubernetesFiles(release, outputDirectory, output);
+    }
+    output.flush();
+    return ExitCode.OK;
+  }
+
+  private ClusterSecrets generateSecrets(Path directory) throws IOException {
+    try (Stream<Path> entries = Files.list(Files.createDirectories(directory))) {
+      requireOption(entries.findAny().isEmpty(), "--output-dir " + directory + " is not empty");
+    }
+    ClusterSecrets secrets = new ClusterSecrets(directory);
+    secrets.generateSecrets(clusterId);
+    return secrets;
+  }
+
+  private void writeKubernetesFiles(String name, Path directory, PrintWriter output) throws IOException {
+    requireOption(
+        name.matches(RELEASE_PATTERN),
+        "--kubernetes must be up to 40 lowercase letters, digits and inner '-', starting with a letter");
+    requireOption(
+        namespace.matches(NAMESPACE_PATTERN),
+        "--namespace must be up to 63 lowercase letters, digits and inner '-'");
+    requireOption(
+        podCount >= ClusterOptions.MIN_NODE_COUNT && podCount <= KubernetesDeployment.MAX_POD_COUNT,
+        "--nodes is %d; expected %d to %d"
+            .formatted(podCount, ClusterOptions.MIN_NODE_COUNT, KubernetesDeployment.MAX_POD_COUNT));
+    Map<String, Object> settings = createSettings(podCount);
+    ClusterSecrets secrets = generateSecrets(directory);
+    KubernetesDeployment deployment =
+        KubernetesDeployment.createDeployment(secrets, name, namespace, settings);
+    for (int index = 0; index < podCount; index++) {
+      output.println(deployment.addNode());
+    }
+    output.printf(
+        """
+
+        The files are secret, apart from ca.pem. To create the cluster:
+          kubectl apply -f %s
+          helm install %s ./chart -n %s --set phase=format,nodeCount=%d --wait --wait-for-jobs
+          helm upgrade %2$s ./chart -n %3$s --reuse-values --set phase=run
+        For client commands in the Kubernetes cluster:
+          %5$s FRESHPIPE_URL=https://%6$s:%7$d
+        """,
+        deployment.writeSecrets(),
+        name,
+        namespace,
+        podCount,
+        secrets.formatExportCommand(),
+        deployment.getPods().getHttpHost(),
+        basePort);
+  }
+
+  private void writeHostFiles(Path directory, PrintWriter output) throws IOException {
+    List<NodeEndpoint> nodes = createEndpoints();
+    Map<String, Object> settings = createSettings(countReplicaNodes(nodes));
+    settings.put("security", ClusterSecrets.createConfigSection());
+    settings.put("founding_nodes", nodes);
+    ClusterSecrets secrets = generateSecrets(directory);
+    Deployment deployment = new Deployment(secrets);
     for (NodeEndpoint node : nodes) {
       output.println(deployment.describeNode(deployment.writeNode(node, settings, dataParent)));
     }
@@ -154,8 +234,6 @@ public final class InitCommand implements Callable<Integer> {
             + secrets.formatExportCommand()
             + " FRESHPIPE_URL="
             + nodes.getFirst().toAddress(true).httpUrl());
-    output.flush();
-    return ExitCode.OK;
   }
 
   private List<NodeEndpoint> createEndpoints() {
@@ -193,13 +271,13 @@ public final class InitCommand implements Callable<Integer> {
     return (int) nodes.stream().filter(node -> node.role() == NodeRole.REPLICA).count();
   }
 
-  private Map<String, Object> createSettings(List<NodeEndpoint> nodes) {
+  private Map<String, Object> createSettings(int replicaNodeCount) {
     int partitions =
         Objects.requireNonNullElse(
             partitionCount,
             Math.min(
                 ClusterMetadata.MAX_PARTITION_COUNT,
-                countReplicaNodes(nodes) * ClusterOptions.PARTITIONS_PER_NODE));
+                replicaNodeCount * ClusterOptions.PARTITIONS_PER_NODE));
     StorageFormatter.checkPartitionCount(partitions);
     requireOption(
         NodeConfigFile.isValidClusterId(clusterId),
@@ -228,9 +306,7 @@ public final class InitCommand implements Callable<Integer> {
       settings.put("admission_policy", admissionPolicy);
     }
     settings.put("fault_injection", faultInjection);
-    settings.put("security", ClusterSecrets.createConfigSection());
     settings.put("partitions", partitions);
-    settings.put("founding_nodes", nodes);
     return settings;
   }
 

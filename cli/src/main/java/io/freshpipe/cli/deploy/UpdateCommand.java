@@ -5,6 +5,7 @@ import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.pipeline.DurationParser;
 import io.freshpipe.server.security.Role;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -14,6 +15,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -39,8 +41,14 @@ abstract class UpdateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    spec.commandLine().getOut().println(updateFiles(new ClusterSecrets(outputDirectory)));
-    spec.commandLine().getOut().flush();
+    ClusterSecrets secrets = new ClusterSecrets(outputDirectory);
+    PrintWriter output = spec.commandLine().getOut();
+    output.println(updateFiles(secrets));
+    KubernetesDeployment kubernetes = KubernetesDeployment.findDeployment(secrets);
+    if (kubernetes != null) {
+      output.println("To copy the files to the pods: kubectl apply -f " + kubernetes.writeSecrets());
+    }
+    output.flush();
     return ExitCode.OK;
   }
 
@@ -49,8 +57,8 @@ abstract class UpdateCommand implements Callable<Integer> {
       description = "Generates the directory of a node that joins the cluster.",
       footer = {"%nExample:", "  freshpipe init add-node pipe-d --output-dir kestrel"})
   static final class AddNode extends UpdateCommand {
-    @Parameters(paramLabel = "HOST", description = "The machine's name or address.")
-    String host;
+    @Parameters(paramLabel = "HOST", arity = "0..1", description = "The machine's name or address. Omit it for Kubernetes.")
+    @Nullable String host;
 
     @Option(
         names = "--base-port",
@@ -69,7 +77,18 @@ abstract class UpdateCommand implements Callable<Integer> {
 
     @Override
     String updateFiles(ClusterSecrets secrets) throws IOException {
-      Deployment deployment = new Deployment(secrets);
+      KubernetesDeployment kubernetes = KubernetesDeployment.findDeployment(secrets);
+      if (kubernetes != null) {
+        if (host != null || basePort != null || zone != null || role != NodeRole.REPLICA) {
+          throw new ParameterException(
+              spec.commandLine(), "on Kubernetes, add-node takes no HOST, --base-port, --zone or --role");
+        }
+        return kubernetes.addNode() + "\nOnce the pods have the files, raise the chart's nodeCount.";
+      }
+      if (host == null) {
+        throw new ParameterException(spec.commandLine(), "HOST is required");
+      }
+      Deployment deployment  = new Deployment(secrets);
       return deployment.describeNode(deployment.addNode(host, basePort, zone, role))
           + "\nCopy the directory to the host, and run 'freshpipe node --config node.yaml' without formatting.";
     }
@@ -86,7 +105,7 @@ abstract class UpdateCommand implements Callable<Integer> {
 
     @Override
     String updateFiles(ClusterSecrets secrets) throws IOException {
-      Deployment deployment = new Deployment(secrets);
+      NodeIssuer deployment = NodeIssuer.openDirectory(secrets);
       int highestId = deployment.findHighestNodeId();
       secrets.revokeNode(nodeId, highestId);
       int renewedCount = deployment.renewCertificates();
@@ -115,8 +134,8 @@ abstract class UpdateCommand implements Callable<Integer> {
   static final class AddAuthority extends UpdateCommand {
     @Override
     String updateFiles(ClusterSecrets secrets) throws IOException {
-      Deployment deployment = new Deployment(secrets);
-      String clusterId = deployment.readFirstConfig().clusterId();
+      NodeIssuer deployment = NodeIssuer.openDirectory(secrets);
+      String clusterId = deployment.readClusterId();
       deployment.requireAllDirectories();
       secrets.addAuthority(clusterId);
       return "Added an authority." + COPY_CA_FILE + " Then run 'freshpipe init renew'.";
@@ -130,7 +149,7 @@ abstract class UpdateCommand implements Callable<Integer> {
   static final class RemoveOldAuthorities extends UpdateCommand {
     @Override
     String updateFiles(ClusterSecrets secrets) throws IOException {
-      new Deployment(secrets).requireAllDirectories();
+      NodeIssuer.openDirectory(secrets).requireAllDirectories();
       secrets.removeOldAuthorities();
       return "Only the newest authority is trusted." + COPY_CA_FILE;
     }
@@ -221,7 +240,7 @@ abstract class UpdateCommand implements Callable<Integer> {
   static final class Renew extends UpdateCommand {
     @Override
     String updateFiles(ClusterSecrets secrets) throws IOException {
-      Deployment deployment = new Deployment(secrets);
+      NodeIssuer deployment = NodeIssuer.openDirectory(secrets);
       deployment.requireAllDirectories();
       return "Renewed "
           + deployment.renewCertificates()

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.dataformat.yaml.YAMLMapper;
 
 class InitCommandTest {
   @TempDir Path root;
@@ -214,11 +216,40 @@ class InitCommandTest {
       --hosts a --nodes-per-host 3      | needs --memory-limit
       --hosts a,b,c --partitions 0      | --partitions must be
       --hosts a,b,c,d --index-hosts d   | at least 2 index nodes
+      --kubernetes Kestrel              | lowercase letters
+      --kubernetes k --namespace a.b    | --namespace must be
+      --kubernetes k --nodes 2          | --nodes is 2
+      --kubernetes k --zones a,b,c      | --zones cannot be combined with --kubernetes
+      --hosts a,b,c --nodes 3           | --nodes needs --kubernetes
       """)
   void refusesInvalidOptionsBeforeItWrites(String arguments, String expectedMessage) {
     assertThat(runInit(arguments)).isNotZero();
     assertThat(output.toString()).contains(expectedMessage);
     assertThat(root).isEmptyDirectory();
+  }
+
+  @Test
+  void everyChangeReachesTheKubernetesSecret() throws IOException {
+    assertThat(runInit("--kubernetes kestrel --namespace fraud --nodes 4")).isZero();
+    assertThat(runInit("revoke-node 2")).isZero();
+    assertThat(runInit("add-node")).isZero();
+    assertThat(runInit("add-token scorer --roles read")).isZero();
+    assertThat(runInit("add-authority")).isZero();
+    assertThat(runInit("renew")).isZero();
+    assertThat(runInit("remove-old-authorities")).isZero();
+    assertThat(runInit("add-node pipe-d")).isNotZero();
+
+    Path file = root.resolve("secret.yaml");
+    JsonNode data = YAMLMapper.shared().readerFor(JsonNode.class).<JsonNode>readValues(file).next().path("data");
+    assertThat(output.toString()).contains("node 5  pod kestrel-2");
+    assertThat(data.propertyNames())
+        .filteredOn(name -> name.endsWith(".key"))
+        .containsExactlyInAnyOrder("node-1.key", "node-3.key", "node-4.key", "node-5.key");
+    for (String name : List.of("ca.pem", "tokens.yaml")) {
+      assertThat(root.resolve(name)).hasBinaryContent(data.path(name).binaryValue());
+    }
+    assertThat(root.resolve("node-5/node.pem")).hasBinaryContent(data.path("node-5.pem").binaryValue());
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file))).isEqualTo("rw-------");
   }
 
   private int runInit(String arguments) {

@@ -33,8 +33,8 @@ public final class NodeConfigFile {
   public static final int DEFAULT_BASE_PORT = 7001;
   public static final String LOOPBACK_HOST = "127.0.0.1";
   public static final long MIN_MEMORY_LIMIT_BYTES = 64L << 20;
+  public static final String DEFAULT_ZONE = "default";
 
-  private static final String DEFAULT_ZONE = "default";
   private static final int MAX_DEFAULT_SHARD_COUNT = 16;
   private static final long HEAP_BYTES_PER_SHARD = 512 << 20;
   private static final long DEFAULT_DISK_RESERVE_BYTES = 512L << 20;

@@ -168,6 +168,7 @@ final class StatusEncoder {
     json.writeNumberProperty("id", node.id());
     json.writeStringProperty("state", StatusProblems.describeState(node));
     json.writeStringProperty("role", node.info().role().name().toLowerCase(Locale.ROOT));
+    json.writeStringProperty("zone", node.info().zone());
     json.writeStringProperty("http_url", node.info().address().httpUrl());
     json.writeStringProperty("kafka_address", node.info().address().kafkaAddress());
     json.writeNumberProperty("max_feature_level", node.info().featureLevels().max());

@@ -1065,6 +1065,7 @@ components:
               blocked_ms: {type: integer, format: int64}
               reason: {type: string}
         role: {type: string, enum: [replica, index]}
+        zone: {type: string}
         http_url: {type: string}
         kafka_address: {type: string}
         replica_count: {type: integer}
