@@ -8,6 +8,7 @@ import sys
 import time
 import unittest
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import context_pb2 as messages
@@ -164,6 +165,26 @@ class PythonClientTest(unittest.TestCase):
         self.assertIs(decision.status, ReadStatus.FRESH)
         self.assertEqual(decision.results[0].features["count"], 1)
         self.assertEqual(later.results[0].features["count"], 2)
+
+    def test_concurrent_callers_read_their_writes_in_the_shared_session(self) -> None:
+        def count_payments(card_id: str) -> list[object]:
+            counts = []
+            for _ in range(20):
+                client.write_events("payments", [create_payment(card_id)])
+                response = read_context({"view": "cards", "key": card_id}, session_token=client.session_token)
+                self.assertEqual(response.session_token, "sidecar")
+                counts.append(response.results[0].features["count"].long_value)
+            return counts
+
+        with Client(SIDECAR_URL, session_token="sidecar") as client, ThreadPoolExecutor(8) as executor:
+            results = list(executor.map(count_payments, (f"shared-{index}" for index in range(8))))
+            context = client.read_context([KeyRead("cards", "shared-0")], timeout_ms=TIMEOUT_MS)
+
+        self.assertEqual(results, [list(range(1, 21))] * 8)
+        self.assertEqual(context.results[0].features["count"], 20)
+        with Client(CLUSTER_URL, session_token="sidecar") as client:
+            with self.assertRaisesRegex(RequestError, "only at a sidecar"):
+                client.read_context([KeyRead("cards", "shared-0")])
 
 
 unittest.main(argv=sys.argv[:1])

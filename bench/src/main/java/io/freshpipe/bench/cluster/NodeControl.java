@@ -15,6 +15,9 @@ public interface NodeControl {
 
   Path getDataDirectory(int nodeId) throws IOException;
 
+  /** Starts a sidecar that ends with the cluster, and returns its URL. */
+  String startSidecar();
+
   void killNode(int nodeId) throws IOException;
 
   /** Starts a node, and returns when {@code /readyz} succeeds. */

@@ -194,13 +194,17 @@ public final class BenchRun {
   }
 
   private HttpConnections connectHttpClient() {
-    httpClients.add(new HttpConnections(context.admin().getNodeUrls(), options.credentials()));
+    List<String> urls =
+        nodes != null && options.loadInterface() == LoadInterface.SIDECAR
+            ? List.of(nodes.startSidecar())
+            : context.admin().getNodeUrls();
+    httpClients.add(new HttpConnections(urls, options.credentials()));
     return httpClients.getLast();
   }
 
   private EventSender createSender(FreshpipeClient client, int producerIndex) {
     return switch (options.loadInterface()) {
-      case HTTP -> new HttpEventSender(connectHttpClient(), context.tasks());
+      case HTTP, SIDECAR -> new HttpEventSender(connectHttpClient(), context.tasks());
       case KAFKA ->
           kafkaSenders.computeIfAbsent(
               producerIndex,
@@ -225,8 +229,9 @@ public final class BenchRun {
 
   private DecisionReader createReader(FreshpipeClient client) {
     EventEncoder encoder = new EventEncoder(workload, client::newEventBuilder);
-    return options.loadInterface() == LoadInterface.HTTP
-        ? new HttpDecisionReader(connectHttpClient())
+    return options.loadInterface().usesHttp()
+        ? new HttpDecisionReader(
+            connectHttpClient(), options.loadInterface() == LoadInterface.SIDECAR)
         : (reads, write, timeout) -> {
           ReadOptions readOptions = DecisionDriver.READ_OPTIONS.withTimeout(timeout);
           return write == null
@@ -237,7 +242,7 @@ public final class BenchRun {
 
   /** Adds counts that include the warm-up. Over HTTP, the nodes hedge instead. */
   private void exportClientCounts(List<FreshpipeClient> deciders, List<DecisionDriver> drivers) {
-    if (options.loadInterface() == LoadInterface.HTTP) {
+    if (options.loadInterface().usesHttp()) {
       return;
     }
     result

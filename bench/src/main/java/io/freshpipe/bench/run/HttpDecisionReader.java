@@ -22,8 +22,9 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Reads each decision with one request and no session token, so its consistency is latest. */
-record HttpDecisionReader(HttpConnections connections) implements DecisionReader {
+/** Reads each decision with one request: in a sidecar's session, or else as a latest read. */
+record HttpDecisionReader(HttpConnections connections, boolean usesSidecar)
+    implements DecisionReader {
   // A node refuses a read at its timeout.
   private static final Duration RESPONSE_MARGIN = Duration.ofSeconds(1);
   private static final int UNKNOWN_PARTITION = -1;
@@ -50,11 +51,14 @@ record HttpDecisionReader(HttpConnections connections) implements DecisionReader
             });
   }
 
-  private static byte[] encodeRequest(
+  private byte[] encodeRequest(
       List<KeyRead> reads, @Nullable TrackedWrite write, Duration timeout) {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     try (JsonGenerator json = JsonMapper.shared().createGenerator(body)) {
       json.writeStartObject().writeStringProperty("on_stale", "mark");
+      if (usesSidecar) {
+        json.writeStringProperty("session_token", "sidecar");
+      }
       json.writeNumberProperty("timeout_ms", Math.max(1, timeout.toMillis()));
       json.writePOJOProperty(
           "reads",
@@ -79,7 +83,7 @@ record HttpDecisionReader(HttpConnections connections) implements DecisionReader
 
   @Override
   public boolean readsLatest() {
-    return true;
+    return !usesSidecar;
   }
 
   private static ReadResult parseResult(KeyRead read, JsonNode result) {

@@ -4,6 +4,12 @@ package io.freshpipe.bench.run;
 public enum LoadInterface {
   JAVA,
   HTTP,
+  /** HTTP to one sidecar for each producer and each decision client. */
+  SIDECAR,
   /** Carries only the events. Decisions use the Java client. */
-  KAFKA
+  KAFKA;
+
+  public boolean usesHttp() {
+    return this == HTTP || this == SIDECAR;
+  }
 }

@@ -152,7 +152,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(
       names = "--interface",
-      paramLabel = "java|http|kafka",
+      paramLabel = "java|http|sidecar|kafka",
       description = "What carries the live events and the decisions. Default: java.")
   LoadInterface loadInterface = LoadInterface.JAVA;
 
@@ -336,8 +336,11 @@ public final class BenchCommand implements Callable<Integer> {
         historyEventCount == null || historyEventCount >= 0,
         "--history-events must not be negative");
     requireOption(
-        topics == null || (url != null && loadInterface != LoadInterface.HTTP),
+        topics == null || (url != null && !loadInterface.usesHttp()),
         "--topics needs --url, and excludes --interface http");
+    requireOption(
+        url == null || loadInterface != LoadInterface.SIDECAR,
+        "--interface sidecar needs a local cluster, so it excludes --url");
     requireOption(sampleKeyCount >= 1, "--sample-keys must be at least 1");
     for (Integer count : Arrays.asList(producerCount, clientCount)) {
       requireOption(

@@ -6,6 +6,8 @@ import io.freshpipe.cli.cluster.ClusterOptions;
 import io.freshpipe.cli.cluster.LocalCluster;
 import io.freshpipe.cli.cluster.LocalNode;
 import io.freshpipe.client.Credentials;
+import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.server.http.Sidecar;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -15,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,7 @@ final class ManagedCluster implements NodeControl, AutoCloseable {
   private final Path directory;
   private final boolean temporary;
   private final PrintWriter errorOutput;
+  private final List<Sidecar> sidecars = new CopyOnWriteArrayList<>();
 
   /** Starts hold the read lock, so that no node starts after the cleanup. */
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
@@ -112,6 +116,23 @@ final class ManagedCluster implements NodeControl, AutoCloseable {
   }
 
   @Override
+  public String startSidecar() {
+    try {
+      String url = getHttpUrl(1);
+      Sidecar sidecar =
+          new Sidecar(
+              FreshpipeClient.builder().bootstrap(url).credentials(readAdminCredentials()),
+              url,
+              0,
+              null);
+      sidecars.add(sidecar);
+      return "http://127.0.0.1:" + sidecar.getPort();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
   public void killNode(int nodeId) throws IOException {
     getCluster().killNode(nodeId);
   }
@@ -138,6 +159,7 @@ final class ManagedCluster implements NodeControl, AutoCloseable {
     try {
       if (!closed) {
         closed = true;
+        sidecars.forEach(Sidecar::close);
         if (cluster != null) {
           getCluster().killAllNodes();
         }

@@ -36,7 +36,14 @@ import tools.jackson.databind.JsonNode;
 public final class ChartCommand {
   private ChartCommand() {}
 
-  @Command(name = "configure", description = "Writes the node.yaml of a pod.", footer = {"%nExample:", "  freshpipe chart configure --secret-dir /etc/freshpipe --pod kestrel-1 \\", "    --base-port 7001 --data-dir data --output node.yaml"})
+  @Command(
+      name = "configure",
+      description = "Writes the node.yaml of a pod.",
+      footer = {
+        "%nExample:",
+        "  freshpipe chart configure --secret-dir /etc/freshpipe --pod kestrel-1 \\",
+        "    --base-port 7001 --data-dir data --output node.yaml"
+      })
   static final class Configure implements Callable<Integer> {
     private static final TypeReference<LinkedHashMap<String, Object>> MAP_TYPE =
         new TypeReference<>() {};
@@ -74,8 +81,7 @@ public final class ChartCommand {
     @Override
     public Integer call() throws IOException {
       PodTable pods = PodTable.readTable(secretDirectory);
-      NodeEndpoint own =
-          createEndpoint(pods, parseOrdinal(podName));
+      NodeEndpoint own = createEndpoint(pods, parseOrdinal(podName));
       Map<String, Object> config =
           Deployment.YAML.readValue(
               secretDirectory.resolve(KubernetesDeployment.SETTINGS_FILE), MAP_TYPE);
@@ -142,7 +148,11 @@ public final class ChartCommand {
 
   @Command(
       name = "check-drained",
-      description = "Fails if a pod beyond --node-count has a node that is not drained.", footer = {"%nExample:", "  freshpipe chart check-drained --url https://localhost:7001 --node-count 5"})
+      description = "Fails if a pod beyond --node-count has a node that is not drained.",
+      footer = {
+        "%nExample:",
+        "  freshpipe chart check-drained --url https://localhost:7001 --node-count 5"
+      })
   static final class CheckDrained implements Callable<Integer> {
     @Option(names = "--url", required = true, split = ",", description = "Tried in order.")
     List<String> urls;
@@ -156,7 +166,8 @@ public final class ChartCommand {
     public Integer call() {
       for (JsonNode node : fetchStatus().path("nodes")) {
         if (!node.path("state").asString().equals("REMOVED")) {
-          String podName = URI.create(node.path("http_url").asString()).getHost().split("\\.", 2)[0];
+          String podName =
+              URI.create(node.path("http_url").asString()).getHost().split("\\.", 2)[0];
           if (parseOrdinal(podName) > nodeCount) {
             throw new CommandException(
                 "nodeCount=%d would remove the pod %s; run 'freshpipe drain %d --wait' first"

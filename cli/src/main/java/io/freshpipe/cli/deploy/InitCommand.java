@@ -33,7 +33,11 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "init",
     description = "Generates a cluster's certificates, tokens and node configurations.",
-    footer = {"%nExamples:", "  freshpipe init --hosts pipe-a,pipe-b,pipe-c --output-dir kestrel", "  freshpipe init --kubernetes kestrel --namespace fraud --output-dir kestrel"},
+    footer = {
+      "%nExamples:",
+      "  freshpipe init --hosts pipe-a,pipe-b,pipe-c --output-dir kestrel",
+      "  freshpipe init --kubernetes kestrel --namespace fraud --output-dir kestrel"
+    },
     sortOptions = false,
     subcommands = {
       UpdateCommand.AddNode.class,
@@ -47,7 +51,8 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // Fields are injected by picocli.
 public final class InitCommand implements Callable<Integer> {
   private static final List<String> HOST_OPTIONS =
-      List.of("--hosts", "--index-hosts", "--nodes-per-host", "--base-port", "--zones", "--data-dir");
+      List.of(
+          "--hosts", "--index-hosts", "--nodes-per-host", "--base-port", "--zones", "--data-dir");
   private static final List<String> KUBERNETES_OPTIONS = List.of("--namespace", "--nodes");
 
   /** Leaves room in a DNS label for the suffixes of the chart's Jobs and their pods. */
@@ -70,7 +75,10 @@ public final class InitCommand implements Callable<Integer> {
       description = "In place of --hosts: writes the Secret of this release of the Helm chart.")
   @Nullable String release;
 
-  @Option(names = "--namespace", paramLabel = "NAME", description = "The release's namespace. Default: default.")
+  @Option(
+      names = "--namespace",
+      paramLabel = "NAME",
+      description = "The release's namespace. Default: default.")
   String namespace = "default";
 
   @Option(names = "--nodes", paramLabel = "N", description = "The release's pods. Default: 3.")
@@ -150,7 +158,8 @@ public final class InitCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     if ((hosts.isEmpty() && release == null) || outputDirectory == null) {
       throw new ParameterException(
-          spec.commandLine(), "--hosts and --output-dir are required; --kubernetes can replace --hosts");
+          spec.commandLine(),
+          "--hosts and --output-dir are required; --kubernetes can replace --hosts");
     }
     for (String option : release == null ? KUBERNETES_OPTIONS : HOST_OPTIONS) {
       requireOption(
@@ -176,7 +185,8 @@ public final class InitCommand implements Callable<Integer> {
     return secrets;
   }
 
-  private void writeKubernetesFiles(String name, Path directory, PrintWriter output) throws IOException {
+  private void writeKubernetesFiles(String name, Path directory, PrintWriter output)
+      throws IOException {
     requireOption(
         name.matches(RELEASE_PATTERN),
         "--kubernetes must be up to 40 lowercase letters, digits and inner '-', starting with a letter");
@@ -186,7 +196,8 @@ public final class InitCommand implements Callable<Integer> {
     requireOption(
         podCount >= ClusterOptions.MIN_NODE_COUNT && podCount <= KubernetesDeployment.MAX_POD_COUNT,
         "--nodes is %d; expected %d to %d"
-            .formatted(podCount, ClusterOptions.MIN_NODE_COUNT, KubernetesDeployment.MAX_POD_COUNT));
+            .formatted(
+                podCount, ClusterOptions.MIN_NODE_COUNT, KubernetesDeployment.MAX_POD_COUNT));
     Map<String, Object> settings = createSettings(podCount);
     ClusterSecrets secrets = generateSecrets(directory);
     KubernetesDeployment deployment =

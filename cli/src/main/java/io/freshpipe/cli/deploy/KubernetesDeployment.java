@@ -105,14 +105,17 @@ final class KubernetesDeployment implements NodeIssuer {
     if (!Files.exists(secrets.getTokenFile(HOOK_TOKEN_NAME))) {
       // It needs only the status, so its name pattern excludes every view in use.
       secrets.addToken(
-          HOOK_TOKEN_NAME, List.of(Role.READ), entry -> entry.withLimits(List.of("helm_hook"), null, null));
+          HOOK_TOKEN_NAME,
+          List.of(Role.READ),
+          entry -> entry.withLimits(List.of("helm_hook"), null, null));
     }
     requireAllDirectories();
     SortedMap<Integer, Integer> nodeIds = listUnrevokedPods();
     Map<String, String> files = new LinkedHashMap<>();
     files.put(
         PodTable.FILE_NAME,
-        Deployment.YAML.writeValueAsString(new PodTable(pods.release(), pods.namespace(), nodeIds)));
+        Deployment.YAML.writeValueAsString(
+            new PodTable(pods.release(), pods.namespace(), nodeIds)));
     files.put(SETTINGS_FILE, Files.readString(secrets.getRoot().resolve(SETTINGS_FILE)));
     for (int nodeId : nodeIds.values()) {
       Path directory = secrets.getNodeDirectory(nodeId);
@@ -123,7 +126,8 @@ final class KubernetesDeployment implements NodeIssuer {
           getSecretKey(nodeId, "pem"),
           Files.readString(directory.resolve(ClusterSecrets.CERTIFICATE_FILE)));
       files.put(
-          getSecretKey(nodeId, "key"), Files.readString(directory.resolve(ClusterSecrets.KEY_FILE)));
+          getSecretKey(nodeId, "key"),
+          Files.readString(directory.resolve(ClusterSecrets.KEY_FILE)));
     }
     Map<String, String> hookFiles =
         new TreeMap<>(

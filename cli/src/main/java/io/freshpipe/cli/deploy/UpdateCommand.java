@@ -46,7 +46,8 @@ abstract class UpdateCommand implements Callable<Integer> {
     output.println(updateFiles(secrets));
     KubernetesDeployment kubernetes = KubernetesDeployment.findDeployment(secrets);
     if (kubernetes != null) {
-      output.println("To copy the files to the pods: kubectl apply -f " + kubernetes.writeSecrets());
+      output.println(
+          "To copy the files to the pods: kubectl apply -f " + kubernetes.writeSecrets());
     }
     output.flush();
     return ExitCode.OK;
@@ -57,7 +58,10 @@ abstract class UpdateCommand implements Callable<Integer> {
       description = "Generates the directory of a node that joins the cluster.",
       footer = {"%nExample:", "  freshpipe init add-node pipe-d --output-dir kestrel"})
   static final class AddNode extends UpdateCommand {
-    @Parameters(paramLabel = "HOST", arity = "0..1", description = "The machine's name or address. Omit it for Kubernetes.")
+    @Parameters(
+        paramLabel = "HOST",
+        arity = "0..1",
+        description = "The machine's name or address. Omit it for Kubernetes.")
     @Nullable String host;
 
     @Option(
@@ -81,14 +85,16 @@ abstract class UpdateCommand implements Callable<Integer> {
       if (kubernetes != null) {
         if (host != null || basePort != null || zone != null || role != NodeRole.REPLICA) {
           throw new ParameterException(
-              spec.commandLine(), "on Kubernetes, add-node takes no HOST, --base-port, --zone or --role");
+              spec.commandLine(),
+              "on Kubernetes, add-node takes no HOST, --base-port, --zone or --role");
         }
-        return kubernetes.addNode() + "\nOnce the pods have the files, raise the chart's nodeCount.";
+        return kubernetes.addNode()
+            + "\nOnce the pods have the files, raise the chart's nodeCount.";
       }
       if (host == null) {
         throw new ParameterException(spec.commandLine(), "HOST is required");
       }
-      Deployment deployment  = new Deployment(secrets);
+      Deployment deployment = new Deployment(secrets);
       return deployment.describeNode(deployment.addNode(host, basePort, zone, role))
           + "\nCopy the directory to the host, and run 'freshpipe node --config node.yaml' without formatting.";
     }

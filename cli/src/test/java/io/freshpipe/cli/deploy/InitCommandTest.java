@@ -240,7 +240,12 @@ class InitCommandTest {
     assertThat(runInit("add-node pipe-d")).isNotZero();
 
     Path file = root.resolve("secret.yaml");
-    JsonNode data = YAMLMapper.shared().readerFor(JsonNode.class).<JsonNode>readValues(file).next().path("data");
+    JsonNode data =
+        YAMLMapper.shared()
+            .readerFor(JsonNode.class)
+            .<JsonNode>readValues(file)
+            .next()
+            .path("data");
     assertThat(output.toString()).contains("node 5  pod kestrel-2");
     assertThat(data.propertyNames())
         .filteredOn(name -> name.endsWith(".key"))
@@ -248,8 +253,10 @@ class InitCommandTest {
     for (String name : List.of("ca.pem", "tokens.yaml")) {
       assertThat(root.resolve(name)).hasBinaryContent(data.path(name).binaryValue());
     }
-    assertThat(root.resolve("node-5/node.pem")).hasBinaryContent(data.path("node-5.pem").binaryValue());
-    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file))).isEqualTo("rw-------");
+    assertThat(root.resolve("node-5/node.pem"))
+        .hasBinaryContent(data.path("node-5.pem").binaryValue());
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
   }
 
   private int runInit(String arguments) {

@@ -1,10 +1,12 @@
 package io.freshpipe.server.gateway;
 
+import io.freshpipe.client.Session;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ReadCounts;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the routes of reads and writes need from their process, which is a node or a sidecar. Every
@@ -13,6 +15,11 @@ import java.util.concurrent.CompletableFuture;
 public interface DataGateway {
   /** Returns whether the process knows of a drop that its client's catalog may lack. */
   boolean isStreamDropped(int streamId);
+
+  /** Returns the one session of a sidecar's callers. A node's callers are unrelated. */
+  default @Nullable Session findSharedSession() {
+    return null;
+  }
 
   /** Returns the highest watermark that a declared source has reported, if the node knows one. */
   CompletableFuture<Optional<PartitionedWatermark<Long>>> findSourceWatermark(

@@ -12,7 +12,6 @@ import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
-import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.control.ReadCounts;
@@ -83,7 +82,7 @@ final class ContextRoutes {
    *
    * @param tables the names that were read as tables
    */
-  record AnswerOptions(Session session, Set<String> tables, JsonMapper mapper) {}
+  record AnswerOptions(RequestSession session, Set<String> tables, JsonMapper mapper) {}
 
   ContextRoutes(
       DataGateway node,
@@ -105,15 +104,6 @@ final class ContextRoutes {
     router.addRoute(HttpMethod.POST, "/v1/context", this::readContext);
   }
 
-  /** Continues the session of {@code token}, or starts one if it is null or empty. */
-  static Session openSession(@Nullable String token) {
-    try {
-      return token == null || token.isEmpty() ? new Session() : Session.fromToken(token);
-    } catch (IllegalArgumentException e) {
-      throw ApiException.badRequest("session_token: " + e.getMessage());
-    }
-  }
-
   CompletableFuture<ApiResponse> readContext(ApiRequest request) {
     return bodies.parseBody(request, REQUEST_PROPERTIES, body -> readContext(request, body));
   }
@@ -133,10 +123,10 @@ final class ContextRoutes {
     reads.forEach(read -> request.caller().requireName(read.view()));
     Set<String> tables = listTables(readObjects);
     String token = body.hasProperty("session_token") ? body.getString("session_token") : "";
-    Session session = openSession(token);
+    RequestSession session = RequestSession.openSession(token, node);
     ReadOptions options =
         parseOptions(body, token.isEmpty() ? Consistency.LATEST : Consistency.SESSION)
-            .withSession(session);
+            .withSession(session.session());
     long valueCount =
         body.countValues("request")
             + body.countValues("write")

@@ -3,7 +3,6 @@ package io.freshpipe.server.http;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.LookupResult;
-import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
@@ -78,7 +77,7 @@ final class EventRoutes {
   }
 
   private CompletableFuture<ApiResponse> writeRows(ApiRequest request) {
-    Session session = ContextRoutes.openSession(request.findString("session_token"));
+    RequestSession session = RequestSession.openSession(request.findString("session_token"), node);
     FreshpipeClient client = clients.selectClient();
     return ClusterRouting.getTableSchema(node, client, request.getString("table"))
         .thenCompose(
@@ -96,7 +95,7 @@ final class EventRoutes {
 
   CompletableFuture<ApiResponse> writeEvents(ApiRequest request) {
     String source = request.findString("source");
-    Session session = ContextRoutes.openSession(request.findString("session_token"));
+    RequestSession session = RequestSession.openSession(request.findString("session_token"), node);
     FreshpipeClient client = clients.selectClient();
     return ClusterRouting.getStream(node, client, request.getString("stream"), source)
         .thenApply(request.caller()::requireLookups)
@@ -192,7 +191,7 @@ final class EventRoutes {
       StreamSchema schema,
       Optional<PartitionedWatermark<Long>> watermark,
       ApiRequest request,
-      Session session,
+      RequestSession session,
       Optional<WriteAdmission.Lease> lease) {
     long startNanos = System.nanoTime();
     Supplier<CompletableFuture<ApiResponse>> onTimeout =
@@ -252,7 +251,7 @@ final class EventRoutes {
       StreamSchema schema,
       Optional<PartitionedWatermark<Long>> watermark,
       ApiRequest request,
-      Session session,
+      RequestSession session,
       Optional<WriteAdmission.Lease> lease,
       RequestMemory.Reservation reservation) {
     Duration timeout = computeRemainingTimeout(request);
@@ -264,7 +263,10 @@ final class EventRoutes {
         schema.name(), events.stream().mapToLong(EncodedEvent::getUnknownFieldCount).sum());
     // A connection has one request at a time, and concurrent requests have no order.
     WriteOptions options =
-        WriteOptions.DEFAULT.withProducer(new Object()).withSession(session).withTimeout(timeout);
+        WriteOptions.DEFAULT
+            .withProducer(new Object())
+            .withSession(session.session())
+            .withTimeout(timeout);
     SourceWrite sourceWrite =
         request.findString("source") == null
             ? null
@@ -291,7 +293,7 @@ final class EventRoutes {
   private ApiResponse encodeResults(
       String stream,
       List<WriteResult> results,
-      Session session,
+      RequestSession session,
       @Nullable SourceWrite sourceWrite) {
     boolean needsResend =
         results.stream().anyMatch(result -> result.status() == WriteStatus.UNKNOWN);

@@ -1,6 +1,7 @@
 package io.freshpipe.server.http;
 
 import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.client.Session;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ReadCounts;
 import io.freshpipe.core.runtime.HeapBudget;
@@ -36,7 +37,12 @@ public final class Sidecar implements AutoCloseable {
   private final @Nullable GrpcListener grpcListener;
 
   /** The nodes' status has what they see of the sidecar's requests, as for any Java client. */
-  private record RemoteGateway(String clusterUrl) implements DataGateway {
+  private record RemoteGateway(String clusterUrl, Session sharedSession) implements DataGateway {
+    @Override
+    public Session findSharedSession() {
+      return sharedSession;
+    }
+
     @Override
     public boolean isStreamDropped(int streamId) {
       return false;
@@ -75,7 +81,7 @@ public final class Sidecar implements AutoCloseable {
     EventLoopGroup eventLoops = Sockets.createEventLoops("sidecar", 1);
     clients = GatewayClients.create(eventLoops, loop -> builder.eventLoop(loop).connect());
     RequestMetrics metrics = new RequestMetrics();
-    DataGateway gateway = new RemoteGateway(clusterUrl);
+    DataGateway gateway = new RemoteGateway(clusterUrl, createSharedSession());
     RequestMemory memory = new RequestMemory(budget, HttpServer.MAX_MEMORY_WAIT);
     ContextRoutes contexts = new ContextRoutes(gateway, clients, metrics, workers, memory);
     EventRoutes events = new EventRoutes(gateway, clients, metrics, memory);
@@ -119,6 +125,13 @@ public final class Sidecar implements AutoCloseable {
     listener.close();
     workers.shutdownNow();
     var _ = clients.eventLoops().shutdownGracefully(0, 1, TimeUnit.SECONDS);
+  }
+
+  /** It omits every partition, so that its first read of each covers an earlier process's. */
+  private Session createSharedSession() {
+    Session session = new Session();
+    session.tryEnterHistory(clients.getMainClient().getRoutingTable().history(), null);
+    return Session.fromToken(session.toToken() + "~");
   }
 
   private Router createRouter(String clusterUrl, ContextRoutes contexts, EventRoutes events) {

@@ -119,7 +119,8 @@ class ContextHeapTest {
         routes
             .encodeOrRefuse(
                 new DecisionContext(List.of(result), 0, write),
-                new ContextRoutes.AnswerOptions(new Session(), Set.of(), Json.MAPPER))
+                new ContextRoutes.AnswerOptions(
+                    new RequestSession(new Session(), false), Set.of(), Json.MAPPER))
             .join();
 
     JsonNode body = Json.MAPPER.readTree(response.body());
