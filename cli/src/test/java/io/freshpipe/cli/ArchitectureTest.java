@@ -28,8 +28,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchitectureTest {
   private static final String ROOT_PACKAGE_PREFIX = "io.freshpipe.";
+  // A string literal is no dependency: the local cluster names the main class of its processes.
   private static final Pattern CLASS_REFERENCE =
-      Pattern.compile("io\\.freshpipe\\.([a-z0-9.]+)\\.[A-Z]");
+      Pattern.compile("(?<!\")io\\.freshpipe\\.([a-z0-9.]+)\\.[A-Z]");
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -77,7 +78,7 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"core", "server", "bench"})
+  @ValueSource(strings = {"core", "server", "bench", "cli"})
   void hasNoPackageCycle(String module) {
     // One file for each pair of packages, since the detector lists a cycle for each edge.
     Map<List<String>, Dependency> edges = new HashMap<>();

@@ -1,6 +1,6 @@
 package io.freshpipe.cli.admin;
 
-import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.client.Credentials;
 import java.io.IOException;
 import java.net.ConnectException;

@@ -1,6 +1,6 @@
 package io.freshpipe.cli.admin;
 
-import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.core.control.AdminResult;
 import java.io.IOException;
 import java.nio.file.Files;

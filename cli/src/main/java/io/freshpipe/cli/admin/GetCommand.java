@@ -1,6 +1,6 @@
 package io.freshpipe.cli.admin;
 
-import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.error.CommandException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;

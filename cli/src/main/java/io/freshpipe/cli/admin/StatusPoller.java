@@ -1,6 +1,6 @@
 package io.freshpipe.cli.admin;
 
-import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.error.CommandException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;

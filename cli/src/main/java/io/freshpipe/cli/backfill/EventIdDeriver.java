@@ -1,7 +1,7 @@
 package io.freshpipe.cli.backfill;
 
-import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.backfill.InputOptions.IdTimeForm;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.client.InputProperty;
 import io.freshpipe.protocol.catalog.FieldType;

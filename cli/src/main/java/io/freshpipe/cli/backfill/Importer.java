@@ -1,6 +1,6 @@
 package io.freshpipe.cli.backfill;
 
-import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.client.Backfill;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.EventBuilder;

@@ -1,6 +1,6 @@
 package io.freshpipe.cli.backfill;
 
-import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.client.InputProperty;
 import io.freshpipe.client.InvalidInputException;

@@ -1,8 +1,8 @@
 package io.freshpipe.cli.backfill;
 
-import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.admin.ApiClient;
 import io.freshpipe.cli.admin.ClientOptions;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.client.RowEncoder;
 import java.io.IOException;
 import java.nio.file.Path;

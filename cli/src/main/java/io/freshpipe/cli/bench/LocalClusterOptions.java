@@ -5,6 +5,7 @@ import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.cli.cluster.ClusterOptions;
 import io.freshpipe.cli.cluster.LocalCluster;
 import io.freshpipe.cli.cluster.RuntimeOptions;
+import io.freshpipe.cli.deploy.ClusterLayout;
 import io.freshpipe.server.config.DataSizes;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ final class LocalClusterOptions {
       names = "--nodes",
       paramLabel = "N",
       description = "Starts a local cluster of N nodes. Default: 3.")
-  int nodeCount = ClusterOptions.MIN_NODE_COUNT;
+  int nodeCount = ClusterLayout.MIN_NODE_COUNT;
 
   @Option(
       names = "--partitions",

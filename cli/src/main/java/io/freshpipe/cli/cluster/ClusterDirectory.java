@@ -1,7 +1,7 @@
 package io.freshpipe.cli.cluster;
 
-import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.deploy.ClusterSecrets;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.server.config.DataSizes;
 import io.freshpipe.server.config.NodeConfig;

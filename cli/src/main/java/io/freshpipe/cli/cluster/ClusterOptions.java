@@ -3,7 +3,8 @@ package io.freshpipe.cli.cluster;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.Nulls;
-import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.deploy.ClusterLayout;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.core.control.IndexCopies;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.server.config.NodeConfigFile;
@@ -29,19 +30,15 @@ public record ClusterOptions(
     boolean tls,
     @JsonSetter(nulls = Nulls.AS_EMPTY) int zoneCount,
     @JsonUnwrapped RuntimeOptions runtime) {
-  public static final int MIN_NODE_COUNT = 3;
-  public static final int MAX_NODE_COUNT = 1000;
-  public static final int PARTITIONS_PER_NODE = 20;
-  public static final int PORT_STRIDE = 10;
 
   public ClusterOptions {
     indexNodeIds = List.copyOf(Objects.requireNonNullElse(indexNodeIds, List.of()));
-    if (nodeCount < MIN_NODE_COUNT || nodeCount > MAX_NODE_COUNT) {
+    if (nodeCount < ClusterLayout.MIN_NODE_COUNT || nodeCount > ClusterLayout.MAX_NODE_COUNT) {
       throw new CommandException(
           "--nodes must be from %d to %d, since each partition has three replicas, but is %d"
-              .formatted(MIN_NODE_COUNT, MAX_NODE_COUNT, nodeCount));
+              .formatted(ClusterLayout.MIN_NODE_COUNT, ClusterLayout.MAX_NODE_COUNT, nodeCount));
     }
-    int maxBasePort = NodeEndpoint.MAX_BASE_PORT - (nodeCount - 1) * PORT_STRIDE;
+    int maxBasePort = NodeEndpoint.MAX_BASE_PORT - (nodeCount - 1) * ClusterLayout.PORT_STRIDE;
     if (basePort < 1 || basePort > maxBasePort) {
       throw new CommandException(
           "--base-port must be from 1 to %d for %d nodes, but is %d"
@@ -86,10 +83,11 @@ public record ClusterOptions(
 
   /** Appends {@code count} index nodes to the nodes of a new cluster. */
   public ClusterOptions withAddedIndexNodes(int count) {
-    if (count != 0 && (count < IndexCopies.COPY_COUNT || count > MAX_NODE_COUNT - nodeCount)) {
+    if (count != 0
+        && (count < IndexCopies.COPY_COUNT || count > ClusterLayout.MAX_NODE_COUNT - nodeCount)) {
       throw new CommandException(
           "--index-nodes must be 0, or from %d to %d, since each partition has two index copies, but is %d"
-              .formatted(IndexCopies.COPY_COUNT, MAX_NODE_COUNT - nodeCount, count));
+              .formatted(IndexCopies.COPY_COUNT, ClusterLayout.MAX_NODE_COUNT - nodeCount, count));
     }
     List<Integer> addedIds =
         IntStream.rangeClosed(nodeCount + 1, nodeCount + count).boxed().toList();
@@ -116,7 +114,7 @@ public record ClusterOptions(
     return new NodeEndpoint(
         nodeId,
         host,
-        basePort + (nodeId - 1) * PORT_STRIDE,
+        basePort + (nodeId - 1) * ClusterLayout.PORT_STRIDE,
         host,
         zoneCount == 0 ? "default" : "zone-" + ((nodeId - 1) % zoneCount + 1),
         indexNodeIds.contains(nodeId) ? NodeRole.INDEX : NodeRole.REPLICA);

@@ -1,6 +1,7 @@
 package io.freshpipe.cli.cluster;
 
-import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.deploy.ClusterLayout;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.cli.node.RestoreCommand;
 import io.freshpipe.cli.node.RoleOption;
 import io.freshpipe.core.backup.RestorePoint;
@@ -140,7 +141,7 @@ final class ClusterUpCommand implements Callable<Integer> {
   }
 
   private LocalCluster createCluster() throws IOException {
-    int nodes = Objects.requireNonNullElse(nodeCount, ClusterOptions.MIN_NODE_COUNT);
+    int nodes = Objects.requireNonNullElse(nodeCount, ClusterLayout.MIN_NODE_COUNT);
     RestorePoint point = backupId == null ? null : readRestorePoint(backupId);
     ClusterOptions options =
         ClusterOptions.createDefault(
@@ -148,7 +149,7 @@ final class ClusterUpCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(
                     partitionCount,
                     point == null
-                        ? nodes * ClusterOptions.PARTITIONS_PER_NODE
+                        ? nodes * ClusterLayout.PARTITIONS_PER_NODE
                         : point.logs().size()),
                 Objects.requireNonNullElse(basePort, NodeConfigFile.DEFAULT_BASE_PORT))
             .withAddedIndexNodes(Objects.requireNonNullElse(indexNodeCount, 0));

@@ -1,9 +1,10 @@
 package io.freshpipe.cli.cluster;
 
-import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.admin.ApiClient;
 import io.freshpipe.cli.cluster.ClusterDirectory.Manifest;
+import io.freshpipe.cli.deploy.ClusterLayout;
 import io.freshpipe.cli.deploy.ClusterSecrets;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.client.Credentials;
 import io.freshpipe.server.StorageFormatter;
 import io.freshpipe.server.config.NodeConfig;
@@ -117,7 +118,7 @@ public final class LocalCluster {
   /** Reserves the ports of {@code nodeCount} nodes for this process, and returns the first. */
   public static int findFreeBasePort(int nodeCount) {
     SplittableRandom random = new SplittableRandom();
-    int stride = ClusterOptions.PORT_STRIDE;
+    int stride = ClusterLayout.PORT_STRIDE;
     for (int attempt = 0; attempt < MAX_PORT_SEARCH_ATTEMPTS; attempt++) {
       int basePort =
           stride

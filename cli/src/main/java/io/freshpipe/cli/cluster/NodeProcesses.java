@@ -1,7 +1,6 @@
 package io.freshpipe.cli.cluster;
 
-import io.freshpipe.cli.CommandException;
-import io.freshpipe.cli.Main;
+import io.freshpipe.cli.error.CommandException;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts, finds and signals node processes, on Linux. */
 final class NodeProcesses {
+  private static final String MAIN_CLASS = "io.freshpipe.cli.Main";
   private static final long MIN_HEAP_BYTES = 384L << 20;
   private static final long SMALL_HEAP_BYTES = 256L << 20;
   private static final long INITIAL_HEAP_BYTES_PER_CPU = 768L << 20;
@@ -44,7 +44,7 @@ final class NodeProcesses {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(getJvmOptions(options));
     command.addAll(extraJvmOptions);
-    command.addAll(List.of(Main.class.getName(), "node", "--config", configFile.toString()));
+    command.addAll(List.of(MAIN_CLASS, "node", "--config", configFile.toString()));
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .directory(Objects.requireNonNull(configFile.getParent()).toFile())

@@ -1,6 +1,6 @@
 package io.freshpipe.cli.cluster;
 
-import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.server.config.DataSizes;
 import io.freshpipe.server.config.NodeConfigFile;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.freshpipe.cli.deploy;
 
-import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.admin.ApiClient;
 import io.freshpipe.cli.admin.CredentialOptions;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.client.Credentials;
 import io.freshpipe.server.config.NodeConfigFile;
 import io.freshpipe.server.config.NodeEndpoint;

@@ -1,6 +1,6 @@
 package io.freshpipe.cli.deploy;
 
-import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.client.Credentials;
 import io.freshpipe.server.security.NodeTls;
 import io.freshpipe.server.security.Role;

@@ -1,7 +1,6 @@
 package io.freshpipe.cli.deploy;
 
-import io.freshpipe.cli.CommandException;
-import io.freshpipe.cli.cluster.ClusterOptions;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.server.config.NodeConfig;
 import io.freshpipe.server.config.NodeConfigFile;
@@ -102,7 +101,7 @@ final class Deployment implements NodeIssuer {
         endpoints.stream().filter(node -> node.host().equals(host)).toList();
     int nextPort =
         neighbors.stream()
-            .mapToInt(node -> node.basePort() + ClusterOptions.PORT_STRIDE)
+            .mapToInt(node -> node.basePort() + ClusterLayout.PORT_STRIDE)
             .max()
             .orElse(first.endpoint().basePort());
     if (zone == null

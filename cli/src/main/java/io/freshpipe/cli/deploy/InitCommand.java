@@ -1,6 +1,5 @@
 package io.freshpipe.cli.deploy;
 
-import io.freshpipe.cli.cluster.ClusterOptions;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.server.StorageFormatter;
@@ -82,7 +81,7 @@ public final class InitCommand implements Callable<Integer> {
   String namespace = "default";
 
   @Option(names = "--nodes", paramLabel = "N", description = "The release's pods. Default: 3.")
-  int podCount = ClusterOptions.MIN_NODE_COUNT;
+  int podCount = ClusterLayout.MIN_NODE_COUNT;
 
   @Option(
       names = "--index-hosts",
@@ -194,10 +193,9 @@ public final class InitCommand implements Callable<Integer> {
         namespace.matches(NAMESPACE_PATTERN),
         "--namespace must be up to 63 lowercase letters, digits and inner '-'");
     requireOption(
-        podCount >= ClusterOptions.MIN_NODE_COUNT && podCount <= KubernetesDeployment.MAX_POD_COUNT,
+        podCount >= ClusterLayout.MIN_NODE_COUNT && podCount <= KubernetesDeployment.MAX_POD_COUNT,
         "--nodes is %d; expected %d to %d"
-            .formatted(
-                podCount, ClusterOptions.MIN_NODE_COUNT, KubernetesDeployment.MAX_POD_COUNT));
+            .formatted(podCount, ClusterLayout.MIN_NODE_COUNT, KubernetesDeployment.MAX_POD_COUNT));
     Map<String, Object> settings = createSettings(podCount);
     ClusterSecrets secrets = generateSecrets(directory);
     KubernetesDeployment deployment =
@@ -250,9 +248,9 @@ public final class InitCommand implements Callable<Integer> {
   private List<NodeEndpoint> createEndpoints() {
     long nodeCount = (long) hosts.size() * nodesPerHost;
     requireOption(
-        nodeCount >= ClusterOptions.MIN_NODE_COUNT && nodeCount <= ClusterOptions.MAX_NODE_COUNT,
+        nodeCount >= ClusterLayout.MIN_NODE_COUNT && nodeCount <= ClusterLayout.MAX_NODE_COUNT,
         "--hosts and --nodes-per-host give %d nodes; expected %d to %d"
-            .formatted(nodeCount, ClusterOptions.MIN_NODE_COUNT, ClusterOptions.MAX_NODE_COUNT));
+            .formatted(nodeCount, ClusterLayout.MIN_NODE_COUNT, ClusterLayout.MAX_NODE_COUNT));
     requireOption(
         new HashSet<>(hosts).size() == hosts.size(),
         "--hosts names a host twice; use --nodes-per-host");
@@ -265,7 +263,7 @@ public final class InitCommand implements Callable<Integer> {
             Deployment.createEndpoint(
                 nodes.size() + 1,
                 hosts.get(hostIndex),
-                basePort + index * ClusterOptions.PORT_STRIDE,
+                basePort + index * ClusterLayout.PORT_STRIDE,
                 zone,
                 indexHosts.contains(hosts.get(hostIndex)) ? NodeRole.INDEX : NodeRole.REPLICA));
       }
@@ -273,7 +271,7 @@ public final class InitCommand implements Callable<Integer> {
     requireOption(hosts.containsAll(indexHosts), "--index-hosts must name hosts of --hosts");
     long replicaNodeCount = countReplicaNodes(nodes);
     requireOption(
-        replicaNodeCount >= ClusterOptions.MIN_NODE_COUNT && nodeCount - replicaNodeCount != 1,
+        replicaNodeCount >= ClusterLayout.MIN_NODE_COUNT && nodeCount - replicaNodeCount != 1,
         "--index-hosts must give at least 2 index nodes, and leave at least 3 other nodes");
     return nodes;
   }
@@ -288,7 +286,7 @@ public final class InitCommand implements Callable<Integer> {
             partitionCount,
             Math.min(
                 ClusterMetadata.MAX_PARTITION_COUNT,
-                replicaNodeCount * ClusterOptions.PARTITIONS_PER_NODE));
+                replicaNodeCount * ClusterLayout.PARTITIONS_PER_NODE));
     StorageFormatter.checkPartitionCount(partitions);
     requireOption(
         NodeConfigFile.isValidClusterId(clusterId),

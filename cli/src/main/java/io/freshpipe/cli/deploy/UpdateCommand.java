@@ -1,6 +1,6 @@
 package io.freshpipe.cli.deploy;
 
-import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.pipeline.DurationParser;
 import io.freshpipe.server.security.Role;

@@ -1,7 +1,7 @@
 package io.freshpipe.cli.export;
 
-import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.backfill.ExportedTimes;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;

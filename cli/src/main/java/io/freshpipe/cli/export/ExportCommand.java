@@ -1,8 +1,8 @@
 package io.freshpipe.cli.export;
 
-import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.admin.ClientOptions;
 import io.freshpipe.cli.admin.ProgressLine;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.StoredKeys;
 import io.freshpipe.protocol.catalog.StreamSchema;

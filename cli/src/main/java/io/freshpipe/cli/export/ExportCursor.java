@@ -1,6 +1,6 @@
 package io.freshpipe.cli.export;
 
-import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;

@@ -1,7 +1,7 @@
 package io.freshpipe.cli.export;
 
-import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.admin.ClientOptions;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.client.InputTimes;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.scan.EventSelection;

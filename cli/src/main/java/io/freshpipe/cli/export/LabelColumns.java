@@ -1,8 +1,8 @@
 package io.freshpipe.cli.export;
 
-import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.backfill.LabelCell;
 import io.freshpipe.cli.backfill.LabelReader;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.client.InvalidInputException;
 import io.freshpipe.protocol.catalog.StreamSchema;

@@ -1,8 +1,8 @@
 package io.freshpipe.cli.export;
 
-import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.admin.ProgressLine;
 import io.freshpipe.cli.backfill.LabelReader;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.scan.EventSelection;
 import java.io.IOException;

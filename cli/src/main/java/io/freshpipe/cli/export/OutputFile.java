@@ -1,7 +1,7 @@
 package io.freshpipe.cli.export;
 
-import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.backfill.ExportMarkers;
+import io.freshpipe.cli.error.CommandException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package io.freshpipe.cli.export;
 
-import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.admin.ClientOptions;
 import io.freshpipe.cli.admin.ProgressLine;
 import io.freshpipe.cli.backfill.InputOptions;
 import io.freshpipe.cli.backfill.LabelReader;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.ViewLookup;
 import io.freshpipe.protocol.catalog.Catalog;

@@ -1,6 +1,6 @@
 package io.freshpipe.cli.export;
 
-import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.protocol.catalog.FieldType;
 import java.nio.file.Path;
 import java.sql.DriverManager;

@@ -1,6 +1,6 @@
 package io.freshpipe.cli.node;
 
-import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.server.StorageFormatter;
 import io.freshpipe.server.config.NodeConfig;
 import io.freshpipe.server.config.NodeConfigFile;

@@ -1,6 +1,6 @@
 package io.freshpipe.cli.node;
 
-import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.objects.RoleRecord;

@@ -3,7 +3,7 @@ package io.freshpipe.cli.pipelinetest;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.error.CommandException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

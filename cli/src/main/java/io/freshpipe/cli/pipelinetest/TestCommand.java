@@ -1,7 +1,7 @@
 package io.freshpipe.cli.pipelinetest;
 
-import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.admin.TextFormats;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.core.pipeline.EvaluationRulesPlanner;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;

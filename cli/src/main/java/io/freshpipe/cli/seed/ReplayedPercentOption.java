@@ -1,7 +1,7 @@
 package io.freshpipe.cli.seed;
 
 import io.freshpipe.bench.workload.SeededReplays;
-import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.error.CommandException;
 import java.util.List;
 import picocli.CommandLine.Option;
 

@@ -3,7 +3,7 @@ package io.freshpipe.cli.seed;
 import io.freshpipe.bench.run.BenchRun;
 import io.freshpipe.bench.workload.SeededHistory;
 import io.freshpipe.bench.workload.WorkloadFile;
-import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.core.history.OfflineHistory;
 import io.freshpipe.core.view.OfflineBases;
 import io.freshpipe.protocol.catalog.Catalog;

@@ -5,7 +5,7 @@ import io.freshpipe.bench.workload.SeededHistory;
 import io.freshpipe.bench.workload.SeededKeys;
 import io.freshpipe.bench.workload.Workload;
 import io.freshpipe.bench.workload.WorkloadFile;
-import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.core.history.PartitionHistory;
 import io.freshpipe.core.pipeline.ApplyOptions;
 import io.freshpipe.core.pipeline.EvaluationRulesPlanner;

@@ -2,8 +2,8 @@ package io.freshpipe.cli.api;
 
 import static org.awaitility.Awaitility.await;
 
-import io.freshpipe.cli.cluster.ClusterOptions;
 import io.freshpipe.cli.cluster.LocalCluster;
+import io.freshpipe.cli.deploy.ClusterLayout;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.server.config.NodeConfigFile;
 import io.freshpipe.server.objects.ObjectStores;
@@ -24,7 +24,7 @@ import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 /** A SeaweedFS process that serves S3 on loopback ports, with one bucket. */
 final class S3Fixture implements AutoCloseable {
   private final Path directory;
-  private final int basePort = LocalCluster.findFreeBasePort(ClusterOptions.MIN_NODE_COUNT);
+  private final int basePort = LocalCluster.findFreeBasePort(ClusterLayout.MIN_NODE_COUNT);
   private Process process;
 
   S3Fixture(Path directory) throws IOException {
@@ -94,7 +94,7 @@ final class S3Fixture implements AutoCloseable {
                 "-filer.localSocket=filer.sock"));
     List<String> services = List.of("s3", "master", "volume", "filer");
     for (int index = 0; index < services.size(); index++) {
-      int port = basePort + index / 2 * ClusterOptions.PORT_STRIDE + index % 2 * 2;
+      int port = basePort + index / 2 * ClusterLayout.PORT_STRIDE + index % 2 * 2;
       command.add("-" + services.get(index) + ".port=" + port);
       command.add("-" + services.get(index) + ".port.grpc=" + (port + 1));
     }

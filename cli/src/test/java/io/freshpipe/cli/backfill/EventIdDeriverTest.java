@@ -3,8 +3,8 @@ package io.freshpipe.cli.backfill;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.backfill.InputOptions.IdTimeForm;
+import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;

@@ -1,4 +1,4 @@
-package io.freshpipe.cli;
+package io.freshpipe.cli.error;
 
 /** A command's failure, with a message for the operator. The command exits with code 1. */
 public final class CommandException extends RuntimeException {
