@@ -37,3 +37,8 @@ On 100 machines with the live keys, the 10 s of a card promotion then had 1.36% 
 
 A fold of the seeded history builds the template's keys, so after a promotion the live load read absent rows. The partitions that `--replayed-percent` has finished now have the live keys.
 Later versions still do not: all partitions share one history through hard links, and one for each would take 1.9 TB a node.
+
+## Promotions at full size
+
+In the [15-minute run](paced-cluster.md), the four generators with the lowest floors made 116,000 decisions in 10 s. Around the two card promotions, 499 and 55 were late, or 0.43 and 0.05%, and almost none in the 7 s before each.
+A node read 50 to 170 rows from disk, and had all active bases in memory within 20 s. So the swap stays unbuilt.

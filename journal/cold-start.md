@@ -4,10 +4,10 @@
 
 On 100 cold machines that met the full load at once, 59, 27 and 9% of the decisions of the first three 10 s were late. Twelve machines whose load rose over a minute showed nothing of it, so the cause is code that is not yet compiled.
 
-## Change
+## First design: reads only
 
-The first successful readiness check of a node without live writes starts `ReadWarmUp`. It reads keys of the node's own bases through the client port, with TLS, so sockets, codecs, proofs and features all run.
-The node is ready once its bases are in memory, 20,000 decisions have ended and the compilers are mostly idle, or after 40 s.
+The first successful readiness check of a node without live writes starts `WarmUp`. It reads keys of the node's own bases through the client port, with TLS, so sockets, codecs, proofs and features all run.
+The node is ready once its bases are in memory, 15,000 decisions have ended and the compilers are mostly idle, or after 40 s.
 
 Three nodes shared six CPUs, of which real-time processes took 45%. They had day-35 rows of 15% of the keys, and a cold generator sent the nominal load at once. Each figure is one run of 25 s, with 45,000 decisions.
 
@@ -16,19 +16,35 @@ Three nodes shared six CPUs, of which real-time processes took 45%. They had day
 | without | 7,074; 8,919; 13,822 | 3.4; 3.9; 4.6 | |
 | with | 2,825; 2,777 | 1.8; 1.9 | 31 to 33 |
 
-The runs were not alternated, and the machine had other load. A fourth run without it had 35,549 late decisions, at a load average of 160. With the warm-up, 99% of the late decisions were in the first 5 s.
-The runs without it had their seeded versions `REPLAYING` at first, except that fourth one. It has not run on separate machines.
+The runs were not alternated, and the machine had other load. The first ones showed no warm-up at all: a seeded cluster's first versions were `REPLAYING`, so its nodes were ready before they had opened a base. They are now `READY`, as after a real full stop.
 
-## What failed
+## What remained at full size
 
-The first runs showed no warm-up at all. A seeded cluster's first versions were `REPLAYING`, so its nodes were ready before they had opened a base, and seemed to have too few rows. They are now `READY`, as after a real full stop.
+With that design, [100 machines](paced-cluster.md) still had 33, 10 and 10% late, beside floors of 3, 4 and 8%. On twelve, the first minute of decisions with `write` was 60 to 98% late.
 
-## Not built
+| evidence | cause | change |
+| --- | --- | --- |
+| The median node made 1,528 decisions in its 40 s, on idle CPUs, and became fast when the last node started. | It took the first keys of each base. In a seeded base, those are the template's own, which hash to other partitions and have no row. Each eight reads then waited for the slowest, often in an absent node's partition. | Keys come from all over a base, and 64 reads are in flight. |
+| At every generator, nearly all decisions of the first 2.5 s were late. | 10,000 TLS handshakes began with the load. | `connect()` opens all connections. |
+| The compilers took 0.6 core at first, and watermarks aged by 1.2 s. | Writes, replication, folds, seals and positions were cold. | A scratch cluster. |
+| The busiest producer's events from 2.0 to 3.3 s failed. | By the times, the client's rule for a partition that has stalled for 2 s while half of its buffer is in use. The run did not log the errors. | None, since the stall is the fault. |
 
-The write path is still cold, and so is the generator.
+## The scratch cluster
+
+`ScratchCluster` runs three `Node`s and a client on one thread of the node's process, with the real pipeline and random values. Their files are on the heap, their WAL discards its batches, and peers pass frames directly.
+The client uses real sockets, with the node's TLS. An exception there ends only the scratch cluster.
+
+On the set-up above, with `--decide`, 12 clients and the corrected reads, one run of each gave:
+
+| | compilers in the first 12 s of load, cores | late of 43,000 | slowest acknowledgment, s | warm-up, s |
+| --- | --- | --- | --- | --- |
+| reads only | 0.45 | 21,197 | 3.0 | 20 to 21 |
+| with the scratch cluster | 0.16 | 12,564 | 1.6 | 28 to 38 |
 
 | option | why not |
 | --- | --- |
 | Write to an internal stream | Its records would be in every partition's offsets, history and backups. |
 | Resend stored events | One that is not found as a duplicate would count twice. |
-| A scratch cluster within the process | It would cover every path. But a node's threads and ports last as long as its process. |
+| A scratch partition on the real nodes | Placement, the WAL and every report would need an exception for it. |
+| The AOT cache | Under ZGC, JDK 25 [stores no profiles](restart-time.md#rejected). |
+| A fixed pipeline | It would compile aggregates that the user does not have, and miss others. |

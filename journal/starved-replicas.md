@@ -25,3 +25,8 @@ A running fold already moves when a peer measures it as slow, so that has no new
 
 A node repairs only if all of its replicas were serving voters when the version became `READY`. Otherwise it recovers as before, so that a restart or a move never counts a replica without the version as complete.
 A regrouping still waits for every replica, since it deletes the rows that reads use.
+
+## At full size
+
+In the [15-minute run](paced-cluster.md), the last node finished the card view after 539 s, and 90% after 454: 1.19 times. The device view had 1.18, and the merchant view 1.15.
+The first reading was 1.4 times. That node had finished after 412 s, and the summary counted its recovery from the run's crash as a replay. The real last three were neighbors with 59 to 67 replicas, whose replay threads were busy to the end.

@@ -28,6 +28,12 @@ That set-up then ran with the pacing interval, 62% of node 1's CPU taken, and no
 The second change has no measured gain here. Two seconds remain, while node 1 takes part in 60 elections and changes of voters with a third of a core.
 Two later runs at full size, with the pacing interval, had no stall; their slowest writes took 2.1 and 1.9 s.
 
+## 0.4.0 in the simulator
+
+Twelve simulated nodes of 0.4.0 ran at a tenth of the load, and one stayed down for 30 s. The failover's slowest write took 478 ms, and none took over 44 ms afterwards.
+With a survivor of its pairs limited to a tenth of a CPU, writes took up to 845 ms before the crash, 1,320 ms in the failover, and at most 781 ms afterwards.
+So neither the protocol, with its removal of the voter and its change of metadata, nor a slow voter alone stalls writes there. The simulator has no sockets and no `NodeLoop`, so it cannot confirm the cause above.
+
 ## Wrong guesses
 
 | guess | finding |

@@ -10,6 +10,7 @@ from pathlib import Path
 import backup
 import bulk
 import bursts
+import faults
 import membership
 import objects
 import overload
@@ -25,7 +26,7 @@ import upgrade
 from harness import Drill
 
 DRILLS = {
-    **bulk.DRILLS,
+    **bulk.DRILLS, **faults.DRILLS,
     **scale.DRILLS, **recovery.DRILLS, **membership.DRILLS, **resources.DRILLS, **overload.DRILLS, **sources.DRILLS,
     **upgrade.DRILLS, **backup.DRILLS, **topics.DRILLS, **bursts.DRILLS, **training.DRILLS, **objects.DRILLS,
     **rekey.DRILLS,

@@ -93,7 +93,6 @@ final class PeerConnection extends FrameHandler {
     silentTicks = Math.max(silentTicks, 0);
     if (channel.bytesBeforeWritable() < MAX_UNSENT_BYTES) {
       unansweredTicks = -1;
-      retransmissions.recordFrame(frame.length);
       sendBuffer(
           allocateFrame(frame.length + Integer.BYTES)
               .writeBytes(frame)
@@ -108,7 +107,7 @@ final class PeerConnection extends FrameHandler {
       return;
     }
     if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
-      retransmissions.addSample(socket.tcpInfo().totalRetrans());
+      retransmissions.addSample(RetransmissionRate.Totals.readFrom(socket));
     }
     if (++idleTicks >= IDLE_TIMEOUT_TICKS && silentTicks < 0) {
       // Otherwise every node that ever sent a request to the metadata leader would stay connected.

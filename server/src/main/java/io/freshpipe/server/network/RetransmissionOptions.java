@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RetransmissionOptions {
   private static final Logger LOGGER = LoggerFactory.getLogger(RetransmissionOptions.class);
-  private static final int IPPROTO_TCP = 6;
+  static final int IPPROTO_TCP = 6;
 
   /** The timeout does not double for the first retransmissions of fewer than four segments. */
   static final ChannelOption<Integer> THIN_LINEAR_TIMEOUTS =
