@@ -23,6 +23,16 @@ The stored event is then an ordinary one. No log or segment format changes, and 
 - **An outdated client** leaves that field null, so the leader refuses its live write (`WriteGuard`). A current client then refreshes its catalog, and passes its unacknowledged records through the gate again.
 - **One meaning for each field.** A lookup fills only a new field, and can be removed but not changed. Otherwise history would hold two meanings that nothing tells apart.
 
+## Found by an independent tester (a model)
+
+| find | fix |
+| --- | --- |
+| A batch of large rows exceeded the limit of one read, and every lookup in it was stored as failed. | A refused batch is split in halves. |
+| Retries for one stalled partition filled the shared batches, so other writes took 290 ms, not 8. | A partition whose read has failed gets its own queue. |
+| An incomplete feature was copied with no mark. | The lookup fails. |
+| A table's key field gave the event's own card back, which an erasure missed. | `apply` refuses it. |
+| A new table's initial load held all writes of a live stream. | `apply` needs `--force`. |
+
 ## Cost
 
 Three nodes and a Java client shared 6 CPUs of a busy host. Events had three keys, and one lookup in a table of 100,000 rows with skewed keys. Each figure is from 10 s, in two alternating rounds after a warm-up.

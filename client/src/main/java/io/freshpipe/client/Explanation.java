@@ -3,6 +3,7 @@ package io.freshpipe.client;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.CatalogCodec;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.message.RoutingTable;
@@ -87,7 +88,7 @@ public record Explanation(
       throws InterruptedException {
     RoutingTable table =
         ViewLookup.fetchTable(client, List.of(new ViewLookup.Version(read.view(), read.version())));
-    ViewDefinition view = table.catalog().requireReadyView(read.view(), read.version());
+    ViewDefinition view = resolveView(client, table, read);
     String key =
         read.key() == null ? null : StoredKeys.findStoredKey(table.catalog(), view, read.key());
     if (key == null || read.hasNullKeyPart()) {
@@ -130,6 +131,32 @@ public record Explanation(
             .map(row -> Event.decode(row, table.catalog()))
             .toList(),
         rows.hasEarlierEvents);
+  }
+
+  /** A client's catalog lacks the dropped versions, so a node is asked for one. */
+  private static ViewDefinition resolveView(
+      FreshpipeClient client, RoutingTable table, KeyRead read) throws InterruptedException {
+    if (read.version() != Catalog.ACTIVE_VERSION
+        && table.catalog().findView(read.view(), read.version()) == null) {
+      ScanQuery query =
+          new ScanQuery(
+              ScanQuery.Kind.DROPPED_VIEW,
+              0,
+              List.of(),
+              EventSelection.NONE,
+              List.of(new ScanQuery.Key(read.view())),
+              ScanQuery.LATEST_OFFSET,
+              read.version());
+      List<ScanRow> rows =
+          client
+              .openScan(new PartitionKeys(0, table.replicas().size()), query, new byte[0])
+              .fetchPage()
+              .decodeRows();
+      if (!rows.isEmpty()) {
+        return CatalogCodec.decodeDefinition(rows.get(0).record());
+      }
+    }
+    return table.catalog().requireReadyView(read.view(), read.version());
   }
 
   /** Returns the properties of the JSON form. */

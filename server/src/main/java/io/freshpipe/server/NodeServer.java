@@ -213,6 +213,7 @@ public final class NodeServer {
         security,
         this::getCatalog,
         node.getHeapBudget(),
+        node.getEarlierClients(),
         clientLoop -> createRequestHandler(loops, clientLoop, client));
     RekeyCopier copier =
         new RekeyCopier(

@@ -325,6 +325,48 @@ final class DecisionIntegrationTest extends SharedClusterTest {
   }
 
   @Test
+  void explainReproducesAnAnswerOfADroppedVersion() throws Exception {
+    String pipeline =
+        """
+        streams:
+          refunds: {retention: 35d, fields: {card_id: string, size: long}, keys: {card: card_id}}
+        views:
+          refund_sizes:
+            version: %d
+            entity: card
+            features:
+              refund_count: {stream: refunds, function: count, window: 1h}
+              total: {stream: refunds, function: sum, value: size * %1$d, window: 1h}
+            derived: {mean: total / refund_count}
+        """;
+    applyPipeline(pipeline.formatted(1));
+    List<JsonNode> results = new ArrayList<>();
+    for (int version = 2; version <= 3; version++) {
+      for (int size = 1; size <= 2; size++) {
+        results.add(
+            decideOnEvent(
+                "refunds",
+                createPayment("r" + version + size, now, "refunded").put("size", size),
+                "refund_sizes"));
+      }
+      applyPipeline(pipeline.formatted(version));
+      fixture.runSuccessfully("promote", "refund_sizes", String.valueOf(version));
+      fixture.runSuccessfully("drop", "refund_sizes", String.valueOf(version - 1));
+    }
+
+    for (JsonNode result : results) {
+      ObjectNode query =
+          ((ObjectNode) result.deepCopy())
+              .retain("view", "version", "key", "offset", "evaluated_at");
+      JsonNode explanation = fixture.callRoute(1, "POST", "/v1/explain", query.toString()).json();
+      assertThat(explanation.path("features"))
+          .as("%s", explanation)
+          .isEqualTo(result.path("features"));
+    }
+    assertThat(results.getLast().at("/features/total").asLong()).isEqualTo(8);
+  }
+
+  @Test
   void explainReproducesANegativeZeroAndANonFiniteGroup() throws Exception {
     applyPipeline(
         """

@@ -1,6 +1,7 @@
 package io.freshpipe.cli.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.message.Handshake;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -109,9 +109,6 @@ class LookupIntegrationTest extends SharedClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A client's hello names no release, and no node reports its clients",
-      withExceptions = UnforcedApplyError.class)
   void newLookupNeedsForceWhileAnEarlierJavaClientIsConnected() throws Exception {
     String stream =
         "streams: {legacy: {retention: 1d, fields: {card: string}, keys: {card: card}}}";
@@ -127,15 +124,20 @@ class LookupIntegrationTest extends SharedClusterTest {
           fixture.runCommand(
               "apply", fixture.writeFile("legacy.yaml", PIPELINE.replace("NAME", "legacy")));
 
-      if (result.exitCode() == 0) {
-        throw new UnforcedApplyError();
-      }
-      assertThat(result.errors()).contains("Java client", "--force");
+      assertThat(result.errors())
+          .contains("Java client", socket.getLocalPort() + " (token", "--force");
     }
-  }
-
-  private static final class UnforcedApplyError extends AssertionError {
-    private static final long serialVersionUID = 1;
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(
+                        fixture
+                            .runCommand(
+                                "apply",
+                                fixture.writeFile(
+                                    "legacy.yaml", PIPELINE.replace("NAME", "legacy")))
+                            .exitCode())
+                    .isZero());
   }
 
   private static void applyPipeline(String name) throws Exception {

@@ -140,6 +140,11 @@ class ReferenceIntegrationTest {
 
     // It outlasts the timeout of the reader's first write.
     await().pollDelay(Duration.ofSeconds(6)).until(() -> !isReversalFresh());
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(fixture.runSuccessfully("status").output())
+                    .contains("the reference to payment_id"));
     assertThat(fixture.runSuccessfully("rejected", "topic_reversals").output())
         .doesNotContain("missing");
     assertThat(writeEvent("topic_reversals", formatReversal("c", "late", -5)).toString())

@@ -11,7 +11,11 @@ import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.Session;
+import io.freshpipe.protocol.Partitioner;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Lookup.Source;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,6 +23,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -33,10 +38,13 @@ final class LookupReads {
   /** For each view or table. A large write must not fill the nodes' queues of reads. */
   private static final int MAX_BATCHES_IN_FLIGHT = 8;
 
+  private final CoreContext context;
   private final Scheduler scheduler;
   private final Reader reader;
   private final ReferenceSearches searches;
   private final Map<String, SourceQueue> queuesByName = new HashMap<>();
+  // A partition whose last read failed has its own queue, so that it delays no batch of the others.
+  private final Map<Integer, SourceQueue> queuesByStalledPartition = new HashMap<>();
 
   /** See {@link RoutingCore#read}. */
   interface Reader {
@@ -53,7 +61,7 @@ final class LookupReads {
     void onFailedAttempt(String error);
   }
 
-  /** The unsent reads of one view or table. Equal ones are sent once. */
+  /** The unsent reads of one view, table or stalled partition. Equal ones are sent once. */
   private final class SourceQueue {
     private final Map<KeyRead, List<Waiter>> waitersByRead = new LinkedHashMap<>();
     private final Scheduler.Timer sendTimer = scheduler.createTimer(this::sendBatches);
@@ -79,10 +87,14 @@ final class LookupReads {
           entries.remove();
         }
         if (!reads.isEmpty()) {
-          sentBatchCount++;
-          sendReads(reads, ATTEMPT_NANOS, results -> finishBatch(reads, waiters, results));
+          sendBatch(reads, waiters);
         }
       }
+    }
+
+    private void sendBatch(List<KeyRead> reads, List<List<Waiter>> waiters) {
+      sentBatchCount++;
+      sendReads(reads, ATTEMPT_NANOS, results -> finishBatch(reads, waiters, results));
     }
 
     private void finishBatch(
@@ -91,15 +103,31 @@ final class LookupReads {
       if (!waitersByRead.isEmpty()) {
         sendTimer.scheduleNoLaterThan(Scheduler.DISTANT_PAST);
       }
-      for (int i = 0; i < reads.size(); i++) {
+      int count = reads.size();
+      if (count > 1
+          && results.stream().anyMatch(result -> result.cause() == ReadCause.INVALID_REQUEST)) {
+        // The rows together can exceed the limit on a decision's answers.
+        sendBatch(reads.subList(0, count / 2), waiters.subList(0, count / 2));
+        sendBatch(reads.subList(count / 2, count), waiters.subList(count / 2, count));
+        return;
+      }
+      for (int i = 0; i < count; i++) {
         KeyRead read = reads.get(i);
         List<Waiter> readWaiters = waiters.get(i);
-        deliverResult(results.get(i), readWaiters, () -> addWaiters(read, readWaiters));
+        if (results.get(i).cause() != null && !isRowTooLarge(results.get(i))) {
+          queuesByStalledPartition.computeIfAbsent(
+              computePartition(read), key -> new SourceQueue());
+        } else if (!queuesByStalledPartition.isEmpty()) {
+          queuesByStalledPartition.remove(computePartition(read));
+        }
+        deliverResult(
+            results.get(i), readWaiters, () -> selectQueue(read).addWaiters(read, readWaiters));
       }
     }
   }
 
   LookupReads(Scheduler scheduler, Reader reader, ReferenceSearches searches) {
+    context = searches.getContext();
     this.scheduler = scheduler;
     this.reader = reader;
     this.searches = searches;
@@ -111,9 +139,29 @@ final class LookupReads {
 
   /** Reads a key together with those of the other writes of this poll. */
   void readShared(Source source, String key, Waiter waiter) {
-    queuesByName
-        .computeIfAbsent(source.name(), name -> new SourceQueue())
-        .addWaiters(createRead(source, key), List.of(waiter));
+    KeyRead read = createRead(source, key);
+    selectQueue(read).addWaiters(read, List.of(waiter));
+  }
+
+  private SourceQueue selectQueue(KeyRead read) {
+    SourceQueue queue =
+        queuesByStalledPartition.isEmpty()
+            ? null
+            : queuesByStalledPartition.get(computePartition(read));
+    return queue != null
+        ? queue
+        : queuesByName.computeIfAbsent(read.view(), name -> new SourceQueue());
+  }
+
+  private int computePartition(KeyRead read) {
+    ViewEntry view =
+        context.routing().getTable().catalog().findView(read.view(), Catalog.ACTIVE_VERSION);
+    return view == null
+        ? -1
+        : Partitioner.computePartition(
+            view.definition().entityId(),
+            Objects.requireNonNull(read.key()).getBytes(StandardCharsets.UTF_8),
+            context.routing().getPartitionCount());
   }
 
   /** Reads a key by itself, so that no other key's stalled partition delays a decision. */
@@ -155,11 +203,18 @@ final class LookupReads {
     if (cause == null
         || cause == ReadCause.FORBIDDEN
         || cause == ReadCause.UNKNOWN_VIEW
-        || cause == ReadCause.INVALID_REQUEST) {
+        || cause == ReadCause.INVALID_REQUEST
+        || isRowTooLarge(result)) {
       waiters.forEach(waiter -> waiter.onResult(result));
     } else {
       waiters.forEach(waiter -> waiter.onFailedAttempt(String.valueOf(result.error())));
       scheduler.createTimer(retry).scheduleAfter(RETRY_DELAY_NANOS);
     }
+  }
+
+  /** No {@link ReadCause} tells this refusal, which lasts, from an outage. */
+  private static boolean isRowTooLarge(ReadResult result) {
+    return result.cause() != null
+        && String.valueOf(result.error()).contains("the key's row in view ");
   }
 }

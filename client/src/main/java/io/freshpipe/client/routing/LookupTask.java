@@ -86,6 +86,9 @@ final class LookupTask {
       String feature = getSource().feature();
       String error =
           result.cause() == null ? result.features().getErrors().get(feature) : result.error();
+      if (error == null && result.features().getIncompleteFeatures().contains(feature)) {
+        error = "the feature is incomplete";
+      }
       if (result.cause() == ReadCause.FORBIDDEN) {
         values.refuseEvent(
             field.name(), describeError("a writer must be able to read it: " + error));

@@ -206,6 +206,10 @@ final class ReferenceSearches {
     this.random = random;
   }
 
+  CoreContext getContext() {
+    return context;
+  }
+
   /** Runs {@code callback} in a later poll, once {@code values} has the event or a refusal. */
   Search startSearch(
       StreamSchema stream,

@@ -128,7 +128,8 @@ record CommandEffect(
       case ViewCommand viewCommand ->
           changeView(viewCommand, metadata, timeMillis, fullHistoryViewIds);
       case DropView drop -> dropView(drop.view(), metadata);
-      case AdminCommand.DropTable drop -> TableCommands.dropTable(drop.table(), metadata.catalog());
+      case AdminCommand.DropTable drop ->
+          TableCommands.dropTable(drop.table(), metadata.catalog(), timeMillis);
       case DropStream drop -> dropStream(drop.stream(), metadata.catalog());
       case AdminCommand.FinalizeUpgrade _ -> FeatureLevelNegotiation.raiseLevel(metadata);
       case AdminCommand.SplitPartitions split ->
@@ -353,6 +354,11 @@ record CommandEffect(
       droppedVersions.add(
           new DroppedVersion(
               view.name(), view.version(), DefinitionHashes.computeSchemaHash(view, catalog)));
+      if (removed.state() == ViewState.READY && metadata.featureLevel() >= FeatureLevels.FIFTH) {
+        droppedVersions =
+            new LinkedHashSet<>(
+                VersionReservations.keepDefinition(droppedVersions, removed, catalog));
+      }
     }
     return VersionReservations.mergeOldest(
         catalog

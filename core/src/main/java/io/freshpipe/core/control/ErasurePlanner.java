@@ -9,7 +9,6 @@ import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.FeatureGroup;
 import io.freshpipe.protocol.catalog.ResendFilter;
 import io.freshpipe.protocol.catalog.StreamSchema;
-import io.freshpipe.protocol.catalog.TableSchema;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.List;
 import java.util.Map;
@@ -169,16 +168,15 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
   private static @Nullable Catalog removeExpiredErasures(
       Catalog catalog, ErasureProgress progress, long timeMillis) {
     // The horizons are committed, and no stream accepts an event from before its own.
-    // A table has none. Only one that reads a topic can receive an erased row again.
+    // A table has none.
     long horizon =
-        catalog.streams().stream()
-            .filter(
-                stream ->
-                    !stream.isTable()
-                        || (stream.topic() != null && TableSchema.findEntity(stream) != null))
-            .mapToLong(StreamSchema::retentionHorizon)
-            .min()
-            .orElse(0);
+        TableCommands.hasRecentDrop(catalog, timeMillis)
+            ? 0
+            : catalog.streams().stream()
+                .filter(stream -> !stream.isTable() || TableCommands.canRestoreErasedRows(stream))
+                .mapToLong(StreamSchema::retentionHorizon)
+                .min()
+                .orElse(0);
     long expiredId =
         Math.min(
             progress.purgedId(),

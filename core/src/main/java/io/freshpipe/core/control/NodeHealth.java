@@ -4,6 +4,7 @@ import io.freshpipe.core.rekey.RekeyReport;
 import io.freshpipe.core.topic.TopicReaderStatus;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     null
  * @param maxLogAppendTime the highest of the node's replicas
  * @param clusterTimeMillis 0 unless it is trusted
+ * @param earlierClients one for each token; null from a node of 0.4.0
  */
 public record NodeHealth(
     @Nullable String startingReason,
@@ -33,7 +35,8 @@ public record NodeHealth(
     @Nullable String storeProblem,
     @Nullable PurgeReport purge,
     long maxLogAppendTime,
-    long clusterTimeMillis) {
+    long clusterTimeMillis,
+    @Nullable List<EarlierClient> earlierClients) {
   /** Creates the health of a node that reports nothing on its unused files. */
   public NodeHealth(
       @Nullable String startingReason,
@@ -59,7 +62,12 @@ public record NodeHealth(
         storeProblem,
         null,
         0,
-        0);
+        0,
+        List.of());
+  }
+
+  public List<EarlierClient> getEarlierClients() {
+    return Objects.requireNonNullElse(earlierClients, List.of());
   }
 
   public static final NodeHealth HEALTHY =

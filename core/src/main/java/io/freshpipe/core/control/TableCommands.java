@@ -5,12 +5,20 @@ import io.freshpipe.core.pipeline.LookupCheck;
 import io.freshpipe.core.pipeline.PipelineException;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.TableSchema;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The effects of commands on tables, whose stream and view change only together, and on lookups.
  */
 final class TableCommands {
+  /** The name of a reservation that has the time of the last drop in place of a hash. */
+  private static final String DROP_MARKER = TableSchema.ENTITY_PREFIX;
+
+  private static final long RECENT_DROP_MILLIS = TimeUnit.DAYS.toMillis(30);
+
   private TableCommands() {}
 
   /** Returns the refusal of a command that names a table as a stream or view, or null. */
@@ -48,19 +56,42 @@ final class TableCommands {
     }
   }
 
-  static CommandEffect dropTable(String name, Catalog catalog) {
+  static CommandEffect dropTable(String name, Catalog catalog, long timeMillis) {
     StreamSchema table = catalog.findTable(name);
     if (table == null) {
       return CommandEffect.changeNothing(Status.BAD_REQUEST, "table " + name + " does not exist");
     }
     return CommandEffect.changeCatalog(
         "table " + name + " is dropped",
-        catalog
+        (canRestoreErasedRows(table) ? recordDrop(catalog, timeMillis) : catalog)
             .withViews(
                 catalog.views().stream()
                     .filter(view -> !view.definition().name().equals(name))
                     .toList())
             .withStreams(
                 catalog.streams().stream().filter(other -> other.id() != table.id()).toList()));
+  }
+
+  /** Only a table that reads a topic can receive an erased row again. */
+  static boolean canRestoreErasedRows(StreamSchema table) {
+    return table.topic() != null && TableSchema.findEntity(table) != null;
+  }
+
+  /** Returns whether such a table was dropped so recently that it may be applied again. */
+  static boolean hasRecentDrop(Catalog catalog, long timeMillis) {
+    return catalog.droppedVersions().stream()
+        .anyMatch(
+            dropped ->
+                dropped.name().equals(DROP_MARKER)
+                    && timeMillis - dropped.definitionHash() < RECENT_DROP_MILLIS);
+  }
+
+  private static Catalog recordDrop(Catalog catalog, long timeMillis) {
+    return catalog.withDroppedVersions(
+        Stream.concat(
+                catalog.droppedVersions().stream()
+                    .filter(dropped -> !dropped.name().equals(DROP_MARKER)),
+                Stream.of(new Catalog.DroppedVersion(DROP_MARKER, 1, timeMillis)))
+            .toList());
   }
 }

@@ -7,6 +7,7 @@ import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.control.ControlPlane;
+import io.freshpipe.core.control.EarlierClient;
 import io.freshpipe.core.control.MetadataGuard;
 import io.freshpipe.core.control.ReadCounts;
 import io.freshpipe.core.control.TopicStoreService;
@@ -278,6 +279,11 @@ public class Node {
 
   ControlService getControlService() {
     return controlService;
+  }
+
+  /** Returns a set that any thread may change, and that the node reports. */
+  public Set<EarlierClient> getEarlierClients() {
+    return monitor.getEarlierClients();
   }
 
   public void recordBlockedProducer(BlockedProducer producer) {

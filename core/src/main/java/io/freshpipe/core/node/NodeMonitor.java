@@ -2,6 +2,7 @@ package io.freshpipe.core.node;
 
 import io.freshpipe.core.admission.AdmissionController;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.EarlierClient;
 import io.freshpipe.core.control.NodeActivity;
 import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.control.NodeInfo;
@@ -38,6 +39,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -62,6 +64,7 @@ final class NodeMonitor {
   private final ReadCounter httpReads = new ReadCounter();
   private final UnusedFilePurger purger;
   private List<TopicReaderStatus> topicReaders = List.of();
+  private final Set<EarlierClient> earlierClients = ConcurrentHashMap.newKeySet();
   private Supplier<List<RekeyReport>> rekeyReports = List::of;
   private boolean hasBeenReady;
 
@@ -317,7 +320,18 @@ final class NodeMonitor {
         findStoreProblem(),
         pollPurgeReport(),
         findMaxLogAppendTime(),
-        context.getTrustedTimeMillis());
+        context.getTrustedTimeMillis(),
+        listEarlierClients());
+  }
+
+  Set<EarlierClient> getEarlierClients() {
+    return earlierClients;
+  }
+
+  private List<EarlierClient> listEarlierClients() {
+    Map<String, EarlierClient> clientsByToken = new TreeMap<>();
+    earlierClients.forEach(client -> clientsByToken.put(client.tokenName(), client));
+    return List.copyOf(clientsByToken.values());
   }
 
   private long findMaxLogAppendTime() {

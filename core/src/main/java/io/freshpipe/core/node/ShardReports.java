@@ -93,7 +93,8 @@ final class ShardReports {
             .reduce(PurgeReport::mergeReport)
             .orElse(null),
         parts.stream().mapToLong(NodeHealth::maxLogAppendTime).max().orElse(0),
-        parts.stream().mapToLong(NodeHealth::clusterTimeMillis).min().orElse(0));
+        parts.stream().mapToLong(NodeHealth::clusterTimeMillis).min().orElse(0),
+        concatLists(parts, NodeHealth::getEarlierClients));
   }
 
   private static IngestStatistics.Sample mergeStreams(

@@ -11,6 +11,7 @@ import io.freshpipe.protocol.catalog.Lookup;
 import io.freshpipe.protocol.catalog.Lookup.Source;
 import io.freshpipe.protocol.catalog.StreamReference;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.StreamTopic;
 import io.freshpipe.protocol.catalog.TableSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
@@ -72,17 +73,40 @@ public final class LookupCheck {
   }
 
   /**
-   * Throws if a stream of {@code original} has gained a lookup of a view that first replays
-   * history, since the stream's writes would wait for that replay.
+   * Throws if the writes of a stream of {@code original} would wait for a view's replay, or for a
+   * topic's initial load.
    */
   static void requireReadySources(Catalog original, Catalog catalog) {
     for (StreamSchema stream : catalog.streams()) {
       StreamSchema former = original.findStream(stream.id());
       for (Lookup lookup : stream.listActiveLookups()) {
-        if (former != null && !former.isLookedUp(lookup.fieldIndex())) {
+        if (former != null) {
           LookupCheck check = new LookupCheck(catalog, stream, lookup);
-          lookup.listSources().forEach(source -> check.requireReady(source, original));
+          boolean isNew = !former.isLookedUp(lookup.fieldIndex());
+          for (Source source : lookup.listSources()) {
+            check.requireLoaded(source, original, isNew);
+            if (isNew) {
+              check.requireReady(source, original);
+            }
+          }
         }
+      }
+    }
+  }
+
+  private void requireLoaded(Source source, Catalog original, boolean isNewLookup) {
+    for (Feature feature : findView(source).definition().features()) {
+      StreamSchema input = getStream(feature);
+      StreamTopic topic = input.getTopic();
+      StreamSchema former = original.findStream(input.id());
+      boolean isNewTopic = former == null || !former.sources().contains(topic.getSourceName());
+      if (topic.hasReader()
+          && (isNewTopic
+              ? topic.start() == StreamTopic.Start.EARLIEST
+              : isNewLookup && topic.hasOpenLoad())) {
+        throw createError(
+            "the stream's writes would wait for the initial load of topic %s; apply %s with --wait before the lookup, or pass --force"
+                .formatted(topic.name(), input.name()));
       }
     }
   }
@@ -205,10 +229,25 @@ public final class LookupCheck {
             && mayHoldKey(type, input.fields().get(key.fieldIndex()).type())
             && !key.entity().startsWith(TableSchema.ENTITY_PREFIX)) {
           keyEntity = key.entity();
+        } else if (inputIndexes.contains(key.fieldIndex())
+            && key.entity().startsWith(TableSchema.ENTITY_PREFIX)) {
+          keyEntity = findEntityOfLookupKey();
         }
       }
     }
     return new Result(type, feature.function().returnsList() ? feature.limit() : 0, keyEntity);
+  }
+
+  /** A table's key field gives the lookup's own key back, which can be an entity's. */
+  private @Nullable String findEntityOfLookupKey() {
+    List<Integer> inputIndexes =
+        ExpressionCompiler.analyze(lookup.key().sql(), ViewScopes.createStreamScope(stream))
+            .inputIndexes();
+    return stream.keys().stream()
+        .filter(key -> inputIndexes.contains(key.fieldIndex()))
+        .map(StreamSchema.KeyBinding::entity)
+        .findFirst()
+        .orElse(null);
   }
 
   private Result analyzeDerived(ViewDefinition view, int derivedIndex) {

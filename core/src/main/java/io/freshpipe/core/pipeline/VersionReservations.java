@@ -2,20 +2,66 @@ package io.freshpipe.core.pipeline;
 
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Catalog.DroppedVersion;
+import io.freshpipe.protocol.catalog.CatalogCodec;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Bounds the metadata with which dropped version numbers keep their meaning. */
 public final class VersionReservations {
-  /** A drop adds two reservations. */
+  /** A drop adds two reservations, and one for its definition. */
   private static final int MAX_DEFINITION_COUNT = 4096;
+
+  private static final int MAX_KEPT_DEFINITION_BYTES = 1 << 20;
 
   private static final int MAX_NAME_BYTES = 1 << 20;
   private static final int OVERHEAD_BYTES_PER_NAME = 16;
 
   private VersionReservations() {}
+
+  /** Keeps the definition of {@code view} for {@code explain}, in place of the oldest ones. */
+  public static List<DroppedVersion> keepDefinition(
+      Collection<DroppedVersion> reservations, ViewEntry view, Catalog catalog) {
+    ViewDefinition definition = view.definition();
+    // A shared feature has the start of history of the version that added it.
+    List<ViewDefinition.Feature> features = new ArrayList<>();
+    for (ViewEntry.FeatureLocation location : view.locations()) {
+      ViewDefinition.Feature stored =
+          Objects.requireNonNull(catalog.findGroup(location.groupId()))
+              .definition()
+              .features()
+              .get(location.featureIndex());
+      features.add(
+          definition
+              .features()
+              .get(features.size())
+              .withHistoryLimits(stored.minEventTime(), stored.getExpiredRecords()));
+    }
+    List<DroppedVersion> kept = new ArrayList<>(reservations);
+    kept.add(
+        new DroppedVersion(
+            definition.name(),
+            definition.version(),
+            DefinitionHashes.computeHash(definition),
+            null,
+            definition.withFeatures(features, definition.derived())));
+    long byteCount = 0;
+    for (int i = kept.size() - 1; i >= 0; i--) {
+      ViewDefinition each = kept.get(i).definition();
+      if (each != null
+          && (byteCount += CatalogCodec.encodeDefinition(each).length)
+              > MAX_KEPT_DEFINITION_BYTES) {
+        kept.remove(i);
+      }
+    }
+    return kept;
+  }
 
   /**
    * Replaces the oldest reservations by one range of numbers for each view, in which no definition
@@ -36,7 +82,8 @@ public final class VersionReservations {
               dropped.name(),
               Math.max(range.version(), dropped.version()),
               0,
-              Math.min(range.getMinVersion(), dropped.getMinVersion())));
+              Math.min(range.getMinVersion(), dropped.getMinVersion()),
+              null));
     }
     return catalog.withDroppedVersions(
         Stream.concat(rangesByName.values().stream(), reservations.stream().skip(mergedCount))

@@ -436,9 +436,15 @@ public final class ScanService {
               .writeTo(row);
           return new PartitionScan.Page(row.toByteArray(), new byte[0], true);
         }
+        if (query.kind() == ScanQuery.Kind.DROPPED_VIEW) {
+          return DroppedViews.findDefinition(query, snapshot.catalog());
+        }
         scan =
             new PartitionScan(
-                query, request.position(), snapshot.limitErasures(query.erasureId()), limits);
+                query,
+                request.position(),
+                DroppedViews.addViews(query, snapshot.limitErasures(query.erasureId())),
+                limits);
         description = scan.describeQuery();
       }
       boolean needsExtraHeap = scan.needsExtraHeap();

@@ -11,6 +11,7 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,6 +59,19 @@ class LookupCompilerTest {
     assertThat(PipelineCompiler.apply(CATALOG, file, 0).changes()).isEmpty();
   }
 
+  @Test
+  void liveStreamDoesNotWaitForAnInitialLoadWithoutForce() {
+    String topic = "topic: {cluster: main, name: rows}";
+    for (String file :
+        List.of(
+            "tables: {bins: {%s}}".formatted(topic),
+            "{tables: {shops: {key: id, fields: {id: string, x: long}, %s}}, streams: {payments: {fields: {x: long}, lookups: {x: {table: shops, key: device, field: x}}}}}"
+                .formatted(topic))) {
+      assertThatThrownBy(() -> PipelineCompiler.apply(CATALOG, file, 0))
+          .hasMessageContaining("would wait for the initial load of topic rows");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',
@@ -75,6 +89,7 @@ class LookupCompilerTest {
           x: string ; x: {table: bins, key: amount, field: country} ; string
           x: string, x_failed: long ; x: {table: bins, key: card, field: country} ; that name is taken
           x: string ; x: {view: cards, key: card, feature: device} ; an erasure would miss
+          x: string ; x: {table: bins, key: card, field: bin} ; an erasure would miss
           x: boolean ; x: {view: cards, key: card, feature: is_over} ; uses a request field
           x: long ; x: {view: groups, key: card, feature: count} ; has a group_by
           x: string ; x: {view: devices, key: device, feature: cards} ; is a list, which no field

@@ -234,6 +234,85 @@ class LookupTest {
   }
 
   @Test
+  void writesThatWaitForAStalledPartitionDelayNoOtherLookup() {
+    writeCategory("m", "fuel");
+    int stalledPartition = stallRow("m");
+    String merchant = findUnstalledKey("merchants", stalledPartition);
+    for (int i = 0; i < 50; i++) {
+      nodes.startWrite(client, "payments", List.of(createPayment("stalled-" + i, "m")));
+      nodes.timeline.runFor(20 * MILLISECOND);
+    }
+    Map<String, Object> payment = createPayment("c", merchant);
+    nodes.startWrite(client, "payments", List.of(createPayment("stalled", "m")));
+    long startNanos = nodes.timeline.getNowNanos();
+
+    writePayment(payment);
+
+    assertThat(nodes.timeline.getNowNanos() - startNanos).isLessThan(100 * MILLISECOND);
+  }
+
+  @Test
+  void rowsThatExceedTheLimitOfOneReadTogetherAreAllFound() {
+    List<Map<String, Object>> payments = new ArrayList<>();
+    for (int i = 0; i < 90; i++) {
+      writeCategory("m-" + i, "x".repeat(200_000));
+      payments.add(createPayment("c-" + i, "m-" + i));
+    }
+
+    assertThat(nodes.writeEvents(client, "payments", payments))
+        .allMatch(result -> result.lookups().get("category").status() == ReadStatus.FRESH);
+  }
+
+  @Test
+  void lookupOfAnOversizedRowFailsAndItsEventIsStored() {
+    nodes.applyPipeline(
+        1,
+        """
+        streams: {notes: {retention: 1d, fields: {card: string, text: string}, keys: {card: card}}}
+        views: {notes: {version: 1, entity: card, features: {count: {stream: notes, function: count, window: 1h}, texts: {stream: notes, function: last_n, value: text, n: 100, window: 1h}, more: {stream: notes, function: last_n, value: text, n: 100, window: 2h}}}}
+        """);
+    nodes.waitUntilReady("notes", 1);
+    for (int i = 0; i < 100; i++) {
+      nodes.writeEvents(
+          client,
+          "notes",
+          List.of(
+              Map.of(
+                  "event_id",
+                  "n" + i,
+                  "event_time",
+                  nodes.timeline.getWallMillis(),
+                  "card",
+                  "c",
+                  "text",
+                  i + "x".repeat(200_000))));
+    }
+    nodes.timeline.runFor(30 * SECOND);
+    nodes.applyPipeline(
+        1,
+        "streams: {payments: {fields: {notes: long}, lookups: {notes: {view: notes, key: card, feature: count}}}}");
+    nodes.timeline.runFor(5 * SECOND);
+
+    assertThat(writePayment(createPayment("c", null)).lookups().get("notes").error())
+        .contains("has exceeded the limit");
+  }
+
+  @Test
+  void lookupOfAnIncompleteFeatureFails() {
+    writeCategory("m", "fuel");
+    String card = findUnstalledKey("card", stallRow("m"));
+    decidePayment(createPayment(card, "m"));
+    nodes.timeline.runFor(10 * SECOND);
+    nodes.applyPipeline(
+        1,
+        "streams: {payments: {fields: {fuel: long}, lookups: {fuel: {view: card, key: card, feature: fuel}}}}");
+    nodes.timeline.runFor(5 * SECOND);
+
+    assertThat(writePayment(createPayment(card, null)).lookups().get("fuel").error())
+        .contains("the feature is incomplete");
+  }
+
+  @Test
   void clientWithAnEarlierCatalogMakesANewLookupAndStopsARemovedOne() {
     writeCategory("m", "fuel");
     // The client learns of the catalog only from the leaders' refusals.

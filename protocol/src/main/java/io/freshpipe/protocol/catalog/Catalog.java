@@ -3,6 +3,7 @@ package io.freshpipe.protocol.catalog;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,11 +40,16 @@ public record Catalog(
    *
    * @param firstVersion if present, the numbers from it through {@code version} are reserved, with
    *     a {@code definitionHash} of 0
+   * @param definition if present, it is kept for {@code explain}. It needs feature level 5
    */
   public record DroppedVersion(
-      String name, int version, long definitionHash, @Nullable Integer firstVersion) {
+      String name,
+      int version,
+      long definitionHash,
+      @Nullable Integer firstVersion,
+      @Nullable ViewDefinition definition) {
     public DroppedVersion(String name, int version, long definitionHash) {
-      this(name, version, definitionHash, null);
+      this(name, version, definitionHash, null, null);
     }
 
     public int getMinVersion() {
@@ -367,6 +373,19 @@ public record Catalog(
               .formatted(view.definition().version(), name, view.state()));
     }
     return view.definition();
+  }
+
+  /** Returns the last dropped version that is selected, and whose streams exist; or null. */
+  public @Nullable ViewDefinition findDroppedView(Predicate<ViewDefinition> isSelected) {
+    return droppedVersions.stream()
+        .flatMap(dropped -> Stream.ofNullable(dropped.definition()))
+        .filter(isSelected)
+        .filter(
+            view ->
+                view.features().stream()
+                    .allMatch(feature -> findStream(feature.streamId()) != null))
+        .reduce((earlier, later) -> later)
+        .orElse(null);
   }
 
   public @Nullable ViewEntry findView(int viewId) {

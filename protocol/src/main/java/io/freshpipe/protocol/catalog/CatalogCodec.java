@@ -179,6 +179,16 @@ public final class CatalogCodec {
     return input.readList(() -> new Field(input.readString(), input.readCode(FieldType.values())));
   }
 
+  public static byte[] encodeDefinition(ViewDefinition definition) {
+    ByteWriter output = new ByteWriter();
+    writeView(new ViewEntry(definition, ViewState.READY, false, 0, null), output);
+    return output.toByteArray();
+  }
+
+  public static ViewDefinition decodeDefinition(byte[] bytes) {
+    return readView(new ByteReader(bytes), true).definition();
+  }
+
   private static void writeView(ViewEntry view, ByteWriter output) {
     ViewDefinition definition = view.definition();
     output.writeVarLong(definition.id());

@@ -77,7 +77,13 @@ public record ScanQuery(
      * copies from its newest event, or the offset 0. A row's time is the lag of the referenced
      * stream's sources, in milliseconds.
      */
-    REFERENCES(9);
+    REFERENCES(9),
+
+    /**
+     * One row whose record is the definition of a dropped version, or none. The only key is the
+     * view's name, and {@code evaluatedAt} the version.
+     */
+    DROPPED_VIEW(10);
 
     private final int code;
 

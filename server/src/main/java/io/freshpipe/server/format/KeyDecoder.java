@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ public final class KeyDecoder {
   private final ValueDecoder values;
   private final InputMapping mapping;
   private final InputProperty keyProperty;
+
+  // Whether the last row's record key was a binary integer; null before the first row.
+  private @Nullable Boolean hasBinaryKeys;
 
   public KeyDecoder(ValueDecoder values, StreamSchema table) {
     this.values = values.createKeyDecoder();
@@ -39,6 +43,16 @@ public final class KeyDecoder {
   public boolean hasKeyField(Map<String, @Nullable Object> properties) {
     return properties.get(keyProperty.name()) != null
         || mapping.matchNames(properties).values()[keyProperty.index()] != null;
+  }
+
+  /** Learns the producer's encoding from a row whose {@code properties} have the key field. */
+  public void observeRow(byte[] key, Map<String, @Nullable Object> properties) {
+    if (keyProperty.type() == FieldType.LONG) {
+      Object rowKey =
+          keyProperty.convertValue(mapping.matchNames(properties).values()[keyProperty.index()]);
+      hasBinaryKeys =
+          key.length == Long.BYTES && Objects.equals(rowKey, ByteBuffer.wrap(key).getLong());
+    }
   }
 
   /**
@@ -57,11 +71,32 @@ public final class KeyDecoder {
 
   private @Nullable Object parseKey(byte[] key, LongConsumer heapCounter) {
     ByteBuffer buffer = ByteBuffer.wrap(key);
+    if (!isBinaryInteger(key)) {
+      return parseSerializedKey(key, heapCounter);
+    }
+    long number = key.length == Long.BYTES ? buffer.getLong(0) : buffer.getInt(0);
+    if (!ValueDecoder.hasPrefix(buffer)
+        || buffer.getInt(1) == 0
+        || Boolean.TRUE.equals(hasBinaryKeys)) {
+      return number;
+    }
+    // From 2^24 on, a binary long also reads as a schema id and three bytes.
+    try {
+      return keyProperty.convertValue(parseSerializedKey(key, heapCounter));
+    } catch (InvalidInputException _) {
+      return number;
+    } catch (SchemaPendingException e) {
+      if (hasBinaryKeys != null || e.getUnusableSchemaId() == null) {
+        throw e;
+      }
+      return number;
+    }
+  }
+
+  private @Nullable Object parseSerializedKey(byte[] key, LongConsumer heapCounter) {
+    ByteBuffer buffer = ByteBuffer.wrap(key);
     boolean isJson = getTable().getTopic().format() == StreamTopic.Format.JSON;
     boolean hasPrefix = ValueDecoder.hasPrefix(buffer);
-    if (isBinaryInteger(key) && (isJson || !hasPrefix || buffer.getInt(1) == 0)) {
-      return key.length == Long.BYTES ? buffer.getLong() : (long) buffer.getInt();
-    }
     if (hasPrefix && !isJson) {
       Object primitive = values.decodeAvroPrimitive(getTable(), buffer);
       return primitive != null ? primitive : parseObject(buffer, heapCounter);

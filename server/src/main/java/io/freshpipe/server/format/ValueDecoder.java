@@ -138,15 +138,20 @@ public final class ValueDecoder {
     // Avro's integers, and its strings' lengths, are zigzag varints.
     ByteReader reader = new ByteReader(value.array(), start, length);
     try {
-      return switch (type) {
-        case INT, LONG -> reader.readSignedVarLong();
-        case STRING -> {
-          int byteCount = Math.clamp(reader.readSignedVarLong(), -1, length);
-          yield new String(
-              value.array(), reader.skipBytes(byteCount), byteCount, StandardCharsets.UTF_8);
-        }
-        default -> null;
-      };
+      Object primitive =
+          switch (type) {
+            case INT, LONG -> reader.readSignedVarLong();
+            case STRING -> {
+              int byteCount = Math.clamp(reader.readSignedVarLong(), -1, length);
+              yield new String(
+                  value.array(), reader.skipBytes(byteCount), byteCount, StandardCharsets.UTF_8);
+            }
+            default -> null;
+          };
+      if (primitive != null && reader.hasRemaining()) {
+        throw new MalformedDataException("bytes follow the value");
+      }
+      return primitive;
     } catch (MalformedDataException _) {
       throw new InvalidInputException("the record's key is no Avro " + type.getName());
     }

@@ -148,22 +148,20 @@ final class AdminRoutes {
               .newDecoder()
               .decode(ByteBuffer.wrap(body, start, body.length - start))
               .toString();
-      String refusal =
+      CompletableFuture<?> check =
           request.getFlag("force")
-              ? null
-              : LookupWriters.findRefusal(yaml, node.getCatalog(), request.caller());
-      if (refusal != null) {
-        throw new ApiException(HttpResponseStatus.CONFLICT, refusal);
-      }
-      return topics
-          .applyPipeline(
-              new AdminCommand.Apply(
-                  yaml,
-                  maxRate,
-                  request.getFlag("rebuild"),
-                  request.getFlag("dry_run"),
-                  request.getFlag("force"),
-                  request.caller().principal().names().getPatterns()))
+              ? CompletableFuture.completedFuture(null)
+              : LookupWriters.checkWriters(yaml, node, request.caller());
+      AdminCommand.Apply command =
+          new AdminCommand.Apply(
+              yaml,
+              maxRate,
+              request.getFlag("rebuild"),
+              request.getFlag("dry_run"),
+              request.getFlag("force"),
+              request.caller().principal().names().getPatterns());
+      return check
+          .thenCompose(_ -> topics.applyPipeline(command))
           .thenApply(AdminRoutes::createResponse);
     } catch (CharacterCodingException e) {
       throw ApiException.badRequest(

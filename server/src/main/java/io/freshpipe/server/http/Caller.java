@@ -2,6 +2,7 @@ package io.freshpipe.server.http;
 
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.server.security.Authenticator;
 import io.freshpipe.server.security.Principal;
@@ -39,10 +40,15 @@ record Caller(Principal principal, Authenticator authenticator, Runnable refusal
     if (principal.names().isLimited()) {
       Catalog catalog = catalogSupplier.get();
       ViewEntry entry = catalog.findView(view, version);
+      ViewDefinition definition =
+          entry != null
+              ? entry.definition()
+              : catalog.findDroppedView(
+                  each -> each.name().equals(view) && each.version() == version);
       refuseRequest(
-          entry == null
+          definition == null
               ? principal.describeNameLimit("a version that the catalog lacks")
-              : principal.findHistoryRefusal(entry.definition(), catalog));
+              : principal.findHistoryRefusal(definition, catalog));
     }
   }
 

@@ -1,5 +1,7 @@
 package io.freshpipe.server.network;
 
+import io.freshpipe.core.control.EarlierClient;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
@@ -16,6 +18,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.concurrent.Future;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -51,6 +54,7 @@ final class ClientConnection extends FrameHandler {
   private final String clusterId;
   private final NodeSecurity security;
   private final RequestAuthorizer authorizer;
+  private final Set<EarlierClient> earlierClients;
   private final BiConsumer<Request, Consumer<Response>> requestHandler;
   private final Runnable flushAction = this::flushResponses;
   private ByteWriter responses = new ByteWriter();
@@ -71,6 +75,7 @@ final class ClientConnection extends FrameHandler {
       String clusterId,
       NodeSecurity security,
       RequestAuthorizer authorizer,
+      Set<EarlierClient> earlierClients,
       BiConsumer<Request, Consumer<Response>> requestHandler) {
     super(channel);
     this.loop = loop;
@@ -80,6 +85,7 @@ final class ClientConnection extends FrameHandler {
     this.clusterId = clusterId;
     this.security = security;
     this.authorizer = authorizer;
+    this.earlierClients = earlierClients;
     this.requestHandler = requestHandler;
     channel.config().setWriteBufferWaterMark(WATER_MARK);
     Future<?> authenticationTimer =
@@ -216,10 +222,12 @@ final class ClientConnection extends FrameHandler {
   private void answerHandshake(ByteReader reader) {
     ByteWriter reply = new ByteWriter();
     int protocolVersion = Handshake.PROTOCOL_VERSION;
+    boolean isEarlierRelease = false;
     String error;
     try {
       Handshake.Hello hello = Handshake.readHello(reader);
       token = hello.authToken();
+      isEarlierRelease = hello.featureLevel() < FeatureLevels.FIFTH;
       protocolVersion = hello.getReplyVersion();
       error = hello.findVersionError();
     } catch (MalformedDataException exception) {
@@ -235,6 +243,12 @@ final class ClientConnection extends FrameHandler {
       return;
     }
     ConnectionLimiter.setAuthenticated(channel, true);
+    if (isEarlierRelease) {
+      EarlierClient client =
+          new EarlierClient(principal.name(), String.valueOf(channel.remoteAddress()));
+      earlierClients.add(client);
+      var _ = channel.closeFuture().addListener(_ -> earlierClients.remove(client));
+    }
     Handshake.writeAcceptance(protocolVersion, clusterId, reply);
     sendFrame(reply);
   }

@@ -1,5 +1,6 @@
 package io.freshpipe.server.network;
 
+import io.freshpipe.core.control.EarlierClient;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.Request;
@@ -13,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -41,6 +44,7 @@ public final class ClientListener {
         security,
         () -> Catalog.EMPTY,
         budget,
+        ConcurrentHashMap.newKeySet(),
         _ -> requestHandler);
   }
 
@@ -55,6 +59,7 @@ public final class ClientListener {
       NodeSecurity security,
       Supplier<Catalog> catalogSupplier,
       HeapBudget budget,
+      Set<EarlierClient> earlierClients,
       Function<NodeLoop, BiConsumer<Request, Consumer<Response>>> handlerFactory)
       throws IOException {
     RequestAuthorizer authorizer = new RequestAuthorizer(catalogSupplier);
@@ -79,6 +84,7 @@ public final class ClientListener {
                   clusterId,
                   security,
                   authorizer,
+                  earlierClients,
                   new AcknowledgmentBatch(loop, handler)));
     }
     EventLoop first = loops.getFirst().getEventLoop();

@@ -3,6 +3,7 @@ package io.freshpipe.server.network;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.ReadEvent;
@@ -150,14 +151,19 @@ final class RequestAuthorizer {
     if (refusal == null && stream != null && query.kind() == ScanQuery.Kind.REFERENCES) {
       return toRefusal(sender.findLookupRefusal(stream));
     }
+    if (query.kind() == ScanQuery.Kind.DROPPED_VIEW && !query.keys().isEmpty()) {
+      return toRefusal(sender.findNameRefusal(query.keys().getFirst().value()));
+    }
     for (int index = 0; refusal == null && index < query.viewIds().size(); index++) {
       int viewId = query.viewIds().get(index);
       Catalog catalog = catalogSupplier.get();
-      ViewEntry view = catalog.findView(viewId);
+      ViewEntry entry = catalog.findView(viewId);
+      ViewDefinition view =
+          entry != null ? entry.definition() : catalog.findDroppedView(each -> each.id() == viewId);
       refusal =
           view == null
               ? new Refusal(ErrorCode.UNAVAILABLE, "this node has no view with the id " + viewId)
-              : toRefusal(sender.findHistoryRefusal(view.definition(), catalog));
+              : toRefusal(sender.findHistoryRefusal(view, catalog));
     }
     return refusal;
   }

@@ -76,7 +76,10 @@ final class RowDecoder {
   /** Stream processors often store the key only as the record's. */
   private Map<String, @Nullable Object> addKeyField(
       Map<String, @Nullable Object> properties, byte @Nullable [] key) {
-    if (key == null || keys.hasKeyField(properties)) {
+    if (key == null) {
+      return properties;
+    } else if (keys.hasKeyField(properties)) {
+      keys.observeRow(key, properties);
       return properties;
     }
     Map<String, @Nullable Object> row = new HashMap<>(properties);

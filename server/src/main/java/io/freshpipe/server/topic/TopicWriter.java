@@ -43,6 +43,7 @@ final class TopicWriter {
   private final Map<Integer, Integer> keyCountsByQueue = new HashMap<>();
   private final List<Write> writes = new ArrayList<>();
   private @Nullable String invalidStoreError;
+  private @Nullable String writeError;
   private long lastSourceTime;
   private int lastKeyCount;
   // A queue has one partition of this count. A split changes it only while no key has a queue.
@@ -215,6 +216,9 @@ final class TopicWriter {
   }
 
   @Nullable String findProblem() {
+    if (invalidStoreError == null && writeError != null && !queues.isEmpty()) {
+      return "a record waits, since " + writeError;
+    }
     return invalidStoreError == null
         ? null
         : "invalid records are not stored, so the position does not advance: " + invalidStoreError;
@@ -241,6 +245,13 @@ final class TopicWriter {
         failedRecords.add(write.records().get(i));
       }
     }
+    // A stalled partition has its own problem in the status, and a lookup or reference has none.
+    writeError =
+        results.stream()
+            .map(WriteResult::error)
+            .filter(error -> error != null && error.startsWith("the event was not sent"))
+            .findFirst()
+            .orElse(null);
     return failedRecords;
   }
 

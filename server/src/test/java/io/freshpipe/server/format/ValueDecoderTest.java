@@ -17,6 +17,7 @@ import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.TableSchema;
 import io.freshpipe.protocol.record.InputRules;
 import io.freshpipe.protocol.rejected.RejectedFormat;
 import io.freshpipe.protocol.rejected.RejectedRecord;
@@ -33,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -181,6 +183,33 @@ class ValueDecoderTest {
     await()
         .ignoreException(SchemaPendingException.class)
         .untilAsserted(() -> assertThat(keys.decodeKey(key, _ -> {})).isEqualTo(2L));
+  }
+
+  @Test
+  void tellsABinaryLongKeyFromASchemaIdAndThreeBytes() {
+    registerSchema(1, "\"long\"");
+    KeyDecoder keys = new KeyDecoder(decoder, createStream("avro"));
+    long validAvro = 0x01_80_80_01;
+    await()
+        .ignoreException(SchemaPendingException.class)
+        .untilAsserted(
+            () ->
+                assertThat(
+                        Stream.of(21_111_111L, 41_111_111L, validAvro)
+                            .map(key -> keys.decodeKey(encodeLong(key), _ -> {})))
+                    .containsExactly(21_111_111L, 41_111_111L, 8192L));
+
+    keys.observeRow(encodeLong(5), Map.of(TableSchema.getKeyField(keys.getTable()).name(), 5L));
+
+    assertThat(keys.decodeKey(encodeLong(validAvro), _ -> {})).isEqualTo(validAvro);
+    assertThat(
+            new KeyDecoder(decoder, createStream("json"))
+                .decodeKey(new byte[] {0, 0, 0, 0, 7, '1', '2', '3'}, _ -> {}))
+        .isEqualTo(123L);
+  }
+
+  private static byte[] encodeLong(long value) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
   }
 
   @Test

@@ -23,6 +23,7 @@ import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.awaitility.Awaitility;
@@ -56,6 +57,7 @@ class ClientMemoryTest {
                 NodeSecurity.NONE,
                 () -> Catalog.EMPTY,
                 new HeapBudget(64 << 20),
+                new HashSet<>(),
                 _ -> this::serveWrite));
   }
 
