@@ -78,6 +78,9 @@ public final class DecisionCauses {
       uncountedFailures.add(new Failure(dueNanos, receivedNanos, cause));
     } else if (decision.write() != null) {
       recordTimelyWrite(decision.results(), decision.write().isAcknowledged());
+      if (trace.shedding() != null) {
+        counts.merge("timely_shed_count", 1L, Long::sum);
+      }
     }
     countFailures(receivedNanos - STALL_REPORT_NANOS);
   }

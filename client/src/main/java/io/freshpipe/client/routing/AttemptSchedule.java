@@ -198,11 +198,11 @@ final class AttemptSchedule {
 
   /** Returns the share of the budget that an attempt on one of {@code candidates} may use. */
   private double computeShare(List<Integer> candidates, long now) {
-    boolean isSaturated = selector.areAllSaturated(candidates, now);
     if (!isSent()) {
       return Objects.requireNonNull(read.findPendingPosition())
-          .computeLatestReadShare(isSaturated, now);
+          .computeLatestReadShare(candidates, now);
     }
+    boolean isSaturated = selector.areAllSaturated(candidates, now);
     boolean isHedge = expectsResponse(now);
     if (!isHedge
         && !wasShed

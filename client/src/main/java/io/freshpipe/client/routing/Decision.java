@@ -66,8 +66,9 @@ final class Decision {
   // The session's id when the decision began to wait for a table, and then that of its reads.
   private HistoryId historyId = HistoryId.INITIAL;
   private boolean isSessionReset;
-  // Why the decision sends no read.
+  // Why the event waits in the client, and the decision reads no position.
   private @Nullable String shedReason;
+  private boolean areReadsShed;
   private boolean isComplete;
 
   Decision(
@@ -226,6 +227,9 @@ final class Decision {
       isSessionReset = session.takeUnreportedReset();
     }
     shedReason = write != null && write.isStarted() ? null : findShedReason();
+    areReadsShed =
+        shedReason != null
+            && (isCallLate || write == null || !write.hasSpareReplicas(selector, now));
     Map<EntityKey, PendingRead> lastReadByKey = new HashMap<>();
     for (int i = 0; i < reads.size() && !isSessionReset; i++) {
       ViewEntry view = findView(reads.get(i));
@@ -263,7 +267,7 @@ final class Decision {
   }
 
   private boolean isShed(KeyRead read) {
-    return shedReason != null && !isSessionReset && findView(read) != null && !isInvalid(read);
+    return areReadsShed && !isSessionReset && findView(read) != null && !isInvalid(read);
   }
 
   private boolean isInvalid(KeyRead read) {
@@ -333,7 +337,7 @@ final class Decision {
       errorsByInvalidRead.put(read, "in a read of view '" + read.view() + "', " + e.getMessage());
       return;
     }
-    if (shedReason != null) {
+    if (areReadsShed) {
       return;
     }
     EntityKey key = new EntityKey(view.entityId(), storedKey);
@@ -351,7 +355,7 @@ final class Decision {
             rank,
             this::requestAdvance);
     if (write != null) {
-      write.addRead(pendingRead, view.entity(), storedKey, deadline);
+      write.addRead(pendingRead, view.entity(), storedKey, shedReason != null, deadline);
     }
     pendingReads.put(index, pendingRead);
     lastReadByKey.put(key, pendingRead);

@@ -1,95 +1,147 @@
 package io.freshpipe.client.routing;
 
+import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import static io.freshpipe.client.routing.Scheduler.SECOND;
 
-import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Limits the records of decisions that wait for an overloaded leader, so that those within the
  * limit stay in time. A node that sheds a position has already spent most of a decision's cost, so
  * only the client can make the excess cheap. See journal/client-overload.md.
  *
- * <p>A node has no limit until it sheds a position. The limit then falls with each shed position
- * and rises with each served one, and it ends a second after the last shed one, unless it still
- * sheds decisions.
+ * <p>After a stall, each later request has a shorter round trip, and the queue drains by itself. So
+ * a node has no limit until its late round trips grow, or stay late for long. The limit then
+ * follows the round trips.
  */
 final class DecisionAdmission {
-  private static final long LIMIT_LIFETIME_NANOS = SECOND;
+  /** The target for a decision with {@code write}, unless its timeout is shorter. */
+  private static final long MAX_DEADLINE_NANOS = 100 * MILLISECOND;
 
-  /** Below this load, a node's shed positions were those of a stall. */
-  private static final int MIN_LIMITED_LOAD_PERCENT = 70;
+  /** A new limit is for a round trip of this share of the deadline. */
+  private static final double INITIAL_SHARE = 0.4;
+
+  /** These two settle where 8% of the positions are slow. */
+  private static final double DECREASE = 0.35;
+
+  private static final double INCREASE = 0.03;
+
+  /** After this time with no slow position, a limit rises faster, or ends. */
+  private static final long CALM_NANOS = 300 * MILLISECOND;
+
+  private static final double CALM_INCREASE = 0.12;
 
   /** Nodes that share CPUs can be overloaded at a low load, which only their queues show. */
   private static final int LONG_QUEUE_COUNT = 16;
 
-  private static final double DECREASE = 0.7;
-  private static final double MAX_DECREASE_SHARE = 0.15;
-
-  /**
-   * One stall sheds many positions at once, so a round trip lowers a limit to this share at most.
-   */
-  private static final double MIN_SHARE_PER_ROUND_TRIP = 0.7;
-
-  private static final double SATURATED_INCREASE = 0.03;
-  private static final double INCREASE = 0.15;
-
-  /** The target for a decision with {@code write}. Transit can exceed it with no overload. */
-  private static final long MAX_ROUND_TRIP_NANOS = 100 * Scheduler.MILLISECOND;
-
-  /** A short stall must not make a client with few decisions shed those that overlap by chance. */
-  private static final double MIN_INITIAL_LIMIT = 6;
-
   /** Some decisions always reach a node, since only their answers can raise its limit. */
   private static final double MIN_LIMIT = 0.1;
 
+  /** A smaller growth of a round trip may be that of a flush. */
+  private static final long MIN_GROWTH_NANOS = 25 * MILLISECOND;
+
+  private static final long MIN_STANDING_NANOS = 300 * MILLISECOND;
+
+  /** A limit ends this long after it last shed a decision. */
+  private static final long LIMIT_LIFETIME_NANOS = SECOND / 2;
+
+  /** If a limit has ended too early, the first late position in this time restores it. */
+  private static final long RELAPSE_NANOS = SECOND;
+
+  /** A partition's record goes to a silent leader this often, since its probes find a new one. */
+  private static final long TRIAL_INTERVAL_NANOS = 300 * MILLISECOND;
+
+  private final ConnectionPool pool;
+  private final Map<Integer, Long> nextTrialsByPartition = new HashMap<>();
   private final NodeTable<NodeLimit> limitsByNode = new NodeTable<>(nodeId -> new NodeLimit());
 
   private static final class NodeLimit {
+    // The records of running decisions, and the unanswered positions of ended ones.
     int pendingCount;
+    int expiredCount;
+    // The latest consecutive late positions.
+    boolean isLate;
+    long firstLateSentAt;
+    long firstLateAnsweredAt;
+    int lateCount;
     double limit;
-    long roundStartedAt;
-    double roundMinLimit;
+    long startedAt;
+    long decreasedAt;
+    long endsAt = Scheduler.DISTANT_PAST;
+    long refusedAt = Scheduler.DISTANT_PAST;
 
-    long endsAt;
-    long shedAt;
-    long refusedAt;
+    int getQueueLength() {
+      return pendingCount + expiredCount;
+    }
 
-    void decrease(long sentAt, long now) {
-      if (sentAt >= roundStartedAt) {
-        roundStartedAt = now;
-        roundMinLimit = Math.max(MIN_LIMIT, limit * MIN_SHARE_PER_ROUND_TRIP);
+    void startLimit(double newLimit, long now) {
+      limit = newLimit;
+      isLate = false;
+      startedAt = now;
+      decreasedAt = now;
+      endsAt = now + LIMIT_LIFETIME_NANOS;
+    }
+
+    /** A round trip has as many positions as the limit, so it changes that by the step's share. */
+    void adjustLimit(boolean isSlow, long now) {
+      if (isSlow) {
+        decreasedAt = now;
+        limit = Math.max(MIN_LIMIT, limit - DECREASE * Math.min(1, limit));
+      } else if (limit < 2 * getQueueLength() + 2) {
+        limit += (now - decreasedAt > CALM_NANOS ? CALM_INCREASE : INCREASE) * Math.min(1, limit);
       }
-      limit =
-          Math.max(
-              Math.min(limit, roundMinLimit),
-              limit - Math.min(DECREASE, limit * MAX_DECREASE_SHARE));
+    }
+
+    /** Returns whether the queue has grown or stood since the first late position. */
+    boolean isQueueLasting(long sentAt, long timeoutNanos, long now) {
+      long sendGapNanos = sentAt - firstLateSentAt;
+      long growthNanos = now - firstLateAnsweredAt - sendGapNanos;
+      return (sendGapNanos >= MIN_GROWTH_NANOS / 2
+              && growthNanos >= Math.max(MIN_GROWTH_NANOS, timeoutNanos / 8))
+          || sentAt - firstLateAnsweredAt >= Math.max(MIN_STANDING_NANOS, timeoutNanos / 2);
     }
   }
 
-  /** Returns whether this client alone has enough records at a node to delay them. */
-  boolean hasLongQueue(int nodeId) {
-    return getLimit(nodeId).pendingCount >= LONG_QUEUE_COUNT;
+  DecisionAdmission(ConnectionPool pool) {
+    this.pool = pool;
   }
 
+  /** Returns whether a node gets no extra requests, and no events of shed decisions. */
   boolean isLimited(int nodeId, long now) {
-    return now < getLimit(nodeId).endsAt;
+    return now < getLimit(nodeId).endsAt || isSilent(nodeId);
+  }
+
+  /** Returns whether decisions and their retries would only pile up, as at a paused node. */
+  private boolean isSilent(int nodeId) {
+    if (getLimit(nodeId).expiredCount < LONG_QUEUE_COUNT) {
+      return false;
+    }
+    // With no connection nothing piles up, and a follower may forward the writes.
+    Endpoint endpoint = pool.getEndpoint(nodeId);
+    return endpoint.isConnected() && endpoint.getUnansweredNanos() > MAX_DEADLINE_NANOS;
   }
 
   /**
-   * Returns a leader that cannot take a decision, or {@link NodeAddress#NO_NODE}. The fraction of a
-   * limit admits the lowest ranks, so a client with few decisions for each node sheds some too.
+   * Returns whether a leader can take a decision's record. The fraction of a limit admits the
+   * lowest ranks, so a client with few decisions for each node sheds some too.
    */
-  int findOverloadedNode(int[] leaderIds, int rank, long now) {
-    for (int nodeId : leaderIds) {
-      NodeLimit node = getLimit(nodeId);
-      if (now < node.endsAt
-          && node.pendingCount + (double) rank / Request.Read.RANK_COUNT >= node.limit) {
-        node.refusedAt = now;
-        return nodeId;
+  boolean tryAdmitRecord(int nodeId, int partition, int rank, long now) {
+    NodeLimit node = getLimit(nodeId);
+    if (isSilent(nodeId)) {
+      boolean isDue = now >= nextTrialsByPartition.getOrDefault(partition, now);
+      if (isDue) {
+        nextTrialsByPartition.put(partition, now + TRIAL_INTERVAL_NANOS);
       }
+      return isDue;
     }
-    return NodeAddress.NO_NODE;
+    if (now < node.endsAt
+        && node.getQueueLength() + (double) rank / Request.Read.RANK_COUNT >= node.limit) {
+      node.refusedAt = now;
+      return false;
+    }
+    return true;
   }
 
   /** Adds {@code count}, which is 1 or -1, to the pending records of each leader. */
@@ -99,52 +151,49 @@ final class DecisionAdmission {
     }
   }
 
-  void recordServedPosition(int nodeId, Endpoint endpoint, long sentAt, long now) {
-    NodeLimit node = getLimit(nodeId);
-    if (now >= node.endsAt) {
-      return;
-    }
-    if (node.limit < LONG_QUEUE_COUNT
-        && endpoint.getLoadPercent(now) < MIN_LIMITED_LOAD_PERCENT
-        && now - node.shedAt > LIMIT_LIFETIME_NANOS / 4) {
-      node.endsAt = now;
-      return;
-    }
-    boolean isSaturated = endpoint.isSaturated(now);
-    boolean isLate = now - sentAt > MAX_ROUND_TRIP_NANOS;
-    if (isLate && (isSaturated || node.limit > LONG_QUEUE_COUNT)) {
-      node.decrease(sentAt, now);
-    } else if (node.limit < 2 * node.pendingCount + 2) {
-      node.limit += (isSaturated ? SATURATED_INCREASE : INCREASE) * Math.min(1, node.limit);
-    }
-    // A limit that works causes no shed position. A distant node is late with no overload.
-    if (isSaturated || !isLate) {
-      long extensionNanos = isSaturated ? LIMIT_LIFETIME_NANOS : LIMIT_LIFETIME_NANOS / 4;
-      node.endsAt = Math.max(node.endsAt, node.refusedAt + extensionNanos);
-    }
+  /** Adds {@code count}, which is 1 or -1, to a node's unanswered positions of ended decisions. */
+  void addExpiredPositions(int nodeId, int count) {
+    getLimit(nodeId).expiredCount += count;
   }
 
-  /** A timeout has many causes, so it only lowers a limit that a shed position has started. */
-  void recordTimeout(int[] leaderIds, long sentAt, long now) {
-    for (int nodeId : leaderIds) {
-      getLimit(nodeId).decrease(sentAt, now);
-    }
-  }
-
-  void recordShedPosition(int nodeId, boolean isSaturated, long sentAt, long now) {
+  /**
+   * Records the response to a position that was sent with its write. A distant node or a slow disk
+   * is late too, so a limit needs a saturated node, a shed position or a long queue.
+   */
+  void recordPosition(int nodeId, boolean isShed, long sentAt, long timeoutNanos, long now) {
     NodeLimit node = getLimit(nodeId);
-    if (now >= node.endsAt) {
-      node.limit = Math.max(isSaturated ? 1 : MIN_INITIAL_LIMIT, node.pendingCount / 2.0);
-      node.roundStartedAt = now;
-      node.roundMinLimit = node.limit;
-    } else {
-      if (isSaturated) {
-        node.limit = Math.min(node.limit, Math.max(1, node.pendingCount));
+    long deadlineNanos = Math.min(MAX_DEADLINE_NANOS, timeoutNanos);
+    long roundTripNanos = isShed ? Math.max(now - sentAt, deadlineNanos) : now - sentAt;
+    boolean isLate = roundTripNanos >= deadlineNanos;
+    boolean isCongested =
+        isShed
+            || node.getQueueLength() >= LONG_QUEUE_COUNT
+            || pool.getEndpoint(nodeId).isSaturated(now);
+    if (now < node.endsAt) {
+      if (sentAt >= node.startedAt) {
+        node.adjustLimit(roundTripNanos > deadlineNanos * 3 / 4, now);
       }
-      node.decrease(sentAt, now);
+      if (!isCongested && node.limit < LONG_QUEUE_COUNT && now - node.decreasedAt > CALM_NANOS) {
+        node.endsAt = now;
+      } else if (isCongested || !isLate) {
+        node.endsAt = Math.max(node.endsAt, node.refusedAt + LIMIT_LIFETIME_NANOS);
+      }
+    } else if (!isLate) {
+      node.isLate = false;
+    } else if (isCongested && now < node.endsAt + RELAPSE_NANOS) {
+      node.startLimit(node.limit, now);
+    } else if (!node.isLate) {
+      node.isLate = true;
+      node.lateCount = 0;
+      node.firstLateSentAt = sentAt;
+      node.firstLateAnsweredAt = now;
+    } else if (isCongested && node.isQueueLasting(sentAt, timeoutNanos, now)) {
+      // Little's law gives the queue length for a round trip at the node's present rate.
+      double rate = (node.lateCount + 1.0) / Math.max(1, now - node.firstLateAnsweredAt);
+      node.startLimit(Math.max(1, rate * INITIAL_SHARE * deadlineNanos), now);
+    } else {
+      node.lateCount++;
     }
-    node.shedAt = now;
-    node.endsAt = now + LIMIT_LIFETIME_NANOS;
   }
 
   private NodeLimit getLimit(int nodeId) {

@@ -249,14 +249,15 @@ final class DecisionWrite implements RecordListener, KeyListener {
   }
 
   /** Gives a read the event's fields. A read of one of its keys is answered before it. */
-  void addRead(PendingRead read, String entity, String storedKey, long readDeadline) {
+  void addRead(
+      PendingRead read, String entity, String storedKey, boolean isShed, long readDeadline) {
     KeyRecord record = findRecord(entity);
     if (record != null && storedKey.equals(findKey(entity))) {
       EventRecord readRecord = new EventRecord(record);
       readRecords.add(readRecord);
       read.setEventRecord(readRecord);
       read.requireLatest();
-      if (event.hasRecord(entity) && !isStarted()) {
+      if (event.hasRecord(entity) && !isStarted() && !isShed) {
         RecordCursor cursor = RecordCursor.openRecord(record.bytes());
         String eventId =
             new String(
@@ -281,7 +282,22 @@ final class DecisionWrite implements RecordListener, KeyListener {
 
   /** Returns a leader that has no capacity for the event, or {@link NodeAddress#NO_NODE}. */
   int findOverloadedLeader(int rank, long now) {
-    return context.admission().findOverloadedNode(findLeaderIds(), rank, now);
+    for (KeyRecord record : event.getRecords()) {
+      int partition = record.computePartition(context.routing().getPartitionCount());
+      int nodeId = router.findLeaderId(partition);
+      if (!context.admission().tryAdmitRecord(nodeId, partition, rank, now)) {
+        return nodeId;
+      }
+    }
+    return NodeAddress.NO_NODE;
+  }
+
+  /** Returns whether replicas with spare capacity can serve all keys of the event. */
+  boolean hasSpareReplicas(ReplicaSelector selector, long now) {
+    int partitionCount = context.routing().getPartitionCount();
+    return event.getRecords().stream()
+        .allMatch(
+            record -> selector.hasSpareMajority(record.computePartition(partitionCount), now));
   }
 
   private int[] findLeaderIds() {
@@ -352,9 +368,6 @@ final class DecisionWrite implements RecordListener, KeyListener {
                 newTimes.recordWriteEnd(context.scheduler().getNow());
               }
               context.admission().addPendingRecords(leaderIds, -1);
-              if (result.status() == WriteStatus.UNKNOWN) {
-                context.admission().recordTimeout(leaderIds, sentAt, context.scheduler().getNow());
-              }
               changeListener.run();
             });
   }

@@ -202,6 +202,10 @@ final class PendingRead {
     return options.maxStaleness().toNanos();
   }
 
+  long getTimeoutNanos() {
+    return options.timeout().toNanos();
+  }
+
   int getAnswerBytes() {
     int byteCount = countBytes(bestAnswer);
     for (ReadAttempt attempt : attempts.getPendingAttempts()) {
@@ -347,8 +351,9 @@ final class PendingRead {
    */
   boolean tryRestoreUnacknowledgedAnswer(long now) {
     Answer answer = unacknowledgedAnswer;
+    Answer laterAnswer = selectAnswer(now);
     if (answer == null
-        || selectAnswer(now) != null
+        || (laterAnswer != null && isFresh(laterAnswer, now))
         || !isFresh(answer, now)
         || answer.context().offset() < getMinOffset()) {
       return false;
@@ -493,12 +498,10 @@ final class PendingRead {
         floor.recordDeliveryAfterSplit(computePartition(count), result.offset());
       }
     }
-    if (hasFeatures
-        && !isBeforeWrite
-        && findPendingPosition() != null
-        && bestAnswer != null
-        && !context.pool().getEndpoint(bestAnswer.nodeId()).isSaturated(now)) {
-      context.attemptBudget().recordWin(/* showsSpareCapacity= */ true);
+    if (hasFeatures && !isBeforeWrite && findPendingPosition() != null) {
+      context
+          .attemptBudget()
+          .recordWin(!context.pool().getEndpoint(result.nodeId()).isSaturated(now));
     }
     if (decisionRecord != null) {
       session.recordFirstSend(decisionRecord, firstSendOffset, now);

@@ -40,6 +40,7 @@ final class PositionRead {
   private @Nullable String shedError;
   private int hedgeCount;
   private boolean hasEnded;
+  private boolean isCancelled;
   private boolean isAppended;
   private boolean isOverdue;
   private long urgentAt = Scheduler.DISTANT_PAST;
@@ -96,9 +97,11 @@ final class PositionRead {
   }
 
   /** Returns the share of the budget for a {@code latest} read beside the attempts. */
-  double computeLatestReadShare(boolean areCandidatesSaturated, long now) {
-    if (areCandidatesSaturated) {
-      return shedError == null && now >= urgentAt ? AttemptBudget.RETRY_SHARE : 0;
+  double computeLatestReadShare(List<Integer> candidates, long now) {
+    if (candidates.stream().allMatch(nodeId -> context.admission().isLimited(nodeId, now))) {
+      return 0;
+    } else if (selector.areAllSaturated(candidates, now)) {
+      return AttemptBudget.RETRY_SHARE;
     }
     return now >= urgentAt ? AttemptBudget.UNLIMITED_SHARE : AttemptBudget.OVERDUE_SHARE;
   }
@@ -167,6 +170,8 @@ final class PositionRead {
 
   /** Ends the attempts, and frees the features. An unanswered attempt still refers to the read. */
   void cancel() {
+    isCancelled = true;
+    pendingAttempts.keySet().forEach(nodeId -> context.admission().addExpiredPositions(nodeId, 1));
     hasEnded = true;
     timer.cancel();
     answer = null;
@@ -178,7 +183,7 @@ final class PositionRead {
     List<Integer> candidates = new ArrayList<>(context.routing().getReplicas(read.getPartition()));
     candidates.removeAll(excludedNodes);
     if (shedError != null) {
-      candidates.removeIf(nodeId -> context.pool().getEndpoint(nodeId).isSaturated(now));
+      candidates.removeIf(nodeId -> context.admission().isLimited(nodeId, now));
     }
     if (candidates.isEmpty() || now >= endsAt) {
       endAttempts();
@@ -248,6 +253,9 @@ final class PositionRead {
       int nodeId, Position position, BoundArguments arguments, Response response) {
     long now = context.scheduler().getNow();
     ReadAttempt attempt = Objects.requireNonNull(pendingAttempts.remove(nodeId));
+    if (isCancelled) {
+      context.admission().addExpiredPositions(nodeId, -1);
+    }
     Answer newAnswer = null;
     if (response instanceof Response.Context received) {
       context.routing().observeVersion(nodeId, received.metadataVersion());
@@ -257,18 +265,13 @@ final class PositionRead {
       context.routing().observeVersion(nodeId, failure.metadataVersion());
     }
     ErrorCode error = response instanceof Response.Failure failure ? failure.code() : null;
-    boolean isSaturated = context.pool().getEndpoint(nodeId).isSaturated(now);
-    // A position also expires while it waits for a slow commit.
-    boolean isShed =
-        error == ErrorCode.THROTTLED
-            && (now < deadline || isSaturated || context.admission().hasLongQueue(nodeId));
-    if (position == Position.BEFORE_NEXT_WRITE && isShed) {
-      context.admission().recordShedPosition(nodeId, isSaturated, attempt.getSentAt(), now);
-    } else if (position == Position.BEFORE_NEXT_WRITE && response instanceof Response.Context) {
+    if (position == Position.BEFORE_NEXT_WRITE
+        && (error == null || error == ErrorCode.THROTTLED || error == ErrorCode.BEHIND)) {
+      // A position also expires while it waits for a slow commit.
+      boolean isShed = error == ErrorCode.THROTTLED && now < deadline;
       context
           .admission()
-          .recordServedPosition(
-              nodeId, context.pool().getEndpoint(nodeId), attempt.getSentAt(), now);
+          .recordPosition(nodeId, isShed, attempt.getSentAt(), read.getTimeoutNanos(), now);
     }
     if (error == ErrorCode.BEHIND) {
       selector.recordFailure(nodeId, read.getPartition(), now);

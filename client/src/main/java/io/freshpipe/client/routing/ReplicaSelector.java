@@ -201,6 +201,19 @@ final class ReplicaSelector {
     return nodeIds.stream().allMatch(id -> context.pool().getEndpoint(id).isSaturated(now));
   }
 
+  /** Returns whether a majority of a partition's replicas has time for a {@code latest} read. */
+  boolean hasSpareMajority(int partition, long now) {
+    List<Integer> replicaIds = context.routing().getReplicas(partition);
+    int spareCount = 0;
+    for (int nodeId : replicaIds) {
+      if (!context.admission().isLimited(nodeId, now)
+          && !context.pool().getEndpoint(nodeId).isSaturated(now)) {
+        spareCount++;
+      }
+    }
+    return spareCount > replicaIds.size() / 2;
+  }
+
   /** Returns the first of {@code nodeIds} that is not avoided for its load, or else the first. */
   int selectLeastLoaded(List<Integer> nodeIds, long now) {
     return nodeIds.stream()
@@ -297,8 +310,9 @@ final class ReplicaSelector {
    * grows with its load, and they do not all move at once.
    */
   private boolean isAvoidedForLoad(int nodeId, long now) {
-    return context.pool().getEndpoint(nodeId).getLoadPercent(now)
-        > PACED_LOAD_PERCENT + Math.floorMod(getHealth(nodeId).rank, 100 - PACED_LOAD_PERCENT);
+    return context.admission().isLimited(nodeId, now)
+        || context.pool().getEndpoint(nodeId).getLoadPercent(now)
+            > PACED_LOAD_PERCENT + Math.floorMod(getHealth(nodeId).rank, 100 - PACED_LOAD_PERCENT);
   }
 
   /** Returns a pseudorandom fraction of the node's shedding level, in steps. */

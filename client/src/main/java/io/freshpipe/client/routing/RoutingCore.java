@@ -123,7 +123,7 @@ public final class RoutingCore {
             new DeliveryOrder(),
             new RemoteClocks(scheduler, pool),
             new AttemptBudget(),
-            new DecisionAdmission(),
+            new DecisionAdmission(pool),
             new OffsetChecker(scheduler, pool, routing));
     encoder = new EventEncoder(routing::findTable, routing::getClusterTimeMillis);
     LookupReads lookupReads =

@@ -5,6 +5,7 @@ import static io.freshpipe.client.routing.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.DecisionTrace.Shedding;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.Fixtures;
 import io.freshpipe.client.KeyRead;
@@ -13,6 +14,7 @@ import io.freshpipe.client.ReadStatus;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -36,6 +38,7 @@ class DecisionAdmissionTest {
   private int maxRetryCount;
   private int eventCount;
   private int timelyCount;
+  private final List<DecisionContext> limitedDecisions = new ArrayList<>();
 
   @ParameterizedTest
   @CsvSource({"4, 2, 0", "4, 4, 0", "80, 2, 0", "4, 2, 2"})
@@ -77,6 +80,33 @@ class DecisionAdmissionTest {
   }
 
   @Test
+  void queueThatDrainsAfterAStallStartsNoLimit() {
+    startClients(80);
+    for (int i = 0; i < 6; i++) {
+      cluster.occupyNode(1 + i % 3, 120 * MILLISECOND);
+      runLoad(CAPACITY / 2, 1);
+    }
+
+    assertThat(limitedDecisions).isEmpty();
+  }
+
+  @Test
+  void decisionsThatOneLeaderShedsAreAnsweredByTheOthers() {
+    startClients(4);
+    for (int i = 0; i < 2000; i++) {
+      clients.get(0).schedule(i * MILLISECOND, () -> cluster.occupyNode(1, MILLISECOND * 3 / 4));
+    }
+
+    runLoad(CAPACITY / 2, 2);
+
+    assertThat(limitedDecisions)
+        .hasSizeGreaterThan(200)
+        .allMatch(decision -> decision.getStatus() == ReadStatus.FRESH)
+        .noneMatch(decision -> decision.results().get(0).beforeWrite())
+        .noneMatch(decision -> decision.write().isAcknowledged());
+  }
+
+  @Test
   void longQueueLimitsDecisionsAtALowReportedLoad() {
     cluster.maxLoadPercent = 60;
     startClients(4);
@@ -96,8 +126,7 @@ class DecisionAdmissionTest {
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       cluster.occupyNode(nodeId, SECOND);
     }
-    // The nodes must first append three copies of each event of the pause.
-    runLoad(CAPACITY * 7 / 10, 5);
+    runLoad(CAPACITY * 7 / 10, 4);
 
     assertThat(runLoad(CAPACITY * 7 / 10, 1)).isGreaterThan(0.95 * CAPACITY * 7 / 10);
   }
@@ -139,6 +168,9 @@ class DecisionAdmissionTest {
         READS,
         OPTIONS,
         decision -> {
+          if (decision.trace().shedding() == Shedding.CLIENT_LIMIT) {
+            limitedDecisions.add(decision);
+          }
           if (isSuccess(decision)) {
             timelyCount += cluster.now - dueAt <= 100 * MILLISECOND ? 1 : 0;
           } else if (retryCount < maxRetryCount) {

@@ -316,6 +316,9 @@ final class LargeFakeCluster {
       return new Response.Clock(id, reading);
     }
     readCounts[nodeId]++;
+    if (((Request.Read) request).event() != null) {
+      return createAnswer(nodeId, id, now, 0, ClockBaselines.NONE);
+    }
     long proofAgeNanos = this.proofAgeNanos.applyAsLong(nodeId);
     long proofNanos = now - proofAgeNanos;
     List<ClockBaselines.Peer> peers =
