@@ -30,7 +30,6 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -52,6 +51,7 @@ final class LivePathBenchmark implements LiveRows.Owner {
 
   // Four times the nominal load of three nodes, whose decisions three replicas share.
   private static final int ROUND_MILLIS = 8;
+  private static final int ROUNDS_PER_HOUSEKEEPING = 12;
   private static final int ROUND_EVENT_COUNT = 288;
   private static final int ROUND_DECISION_COUNT = 19;
 
@@ -63,9 +63,13 @@ final class LivePathBenchmark implements LiveRows.Owner {
   private final long[] offsets = new long[PARTITION_COUNT];
   private final RecordCursor cursor = new RecordCursor();
   private final ByteWriter answer = new ByteWriter();
-  private final long[] readNanos;
+  private long readNanos;
   private long applyNanos;
   private long recordCount;
+  private long roundCount;
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+  private record Read(LiveRows rows, byte[] key) {}
 
   private record Group(
       ViewProjection projection, LayeredRows rows, LiveRows store, UpdateBatch updates) {}
@@ -77,7 +81,6 @@ final class LivePathBenchmark implements LiveRows.Owner {
         history.catalog.views().stream()
             .map(view -> ViewProgram.compile(view.definition(), history.catalog))
             .toList();
-    readNanos = new long[programs.size()];
     manager =
         new RowStoreManager(
             memory,
@@ -130,7 +133,9 @@ final class LivePathBenchmark implements LiveRows.Owner {
       applyBatch(partition, batches.get(partition), time);
     }
     applyNanos += THREADS.getCurrentThreadCpuTime();
-    manager.runHousekeeping();
+    if (++roundCount % ROUNDS_PER_HOUSEKEEPING == 0) {
+      manager.runHousekeeping();
+    }
     history.runTasks();
   }
 
@@ -151,6 +156,7 @@ final class LivePathBenchmark implements LiveRows.Owner {
   }
 
   private void readKeys(long time) {
+    List<Read> reads = new ArrayList<>();
     for (int decision = 0; decision < ROUND_DECISION_COUNT; decision++) {
       int[] keyIndexes = generator.sampleDecisionKeys(time - END_MILLIS);
       for (int view = 0; view < programs.size(); view++) {
@@ -162,14 +168,16 @@ final class LivePathBenchmark implements LiveRows.Owner {
                 .orElseThrow();
         byte[] key = keys.formatKey(keyIndexes[keys.getId()]).getBytes(UTF_8);
         int partition = Partitioner.computePartition(definition.entityId(), key, PARTITION_COUNT);
-        LiveRows rows = partitions.get(partition).get(view).store();
-        answer.truncate(0);
-        readNanos[view] -= THREADS.getCurrentThreadCpuTime();
-        rows.prepareRow(key, RowStore.NEWEST_OFFSET, () -> {});
-        rows.writeFeatures(key, time, answer);
-        readNanos[view] += THREADS.getCurrentThreadCpuTime();
+        reads.add(new Read(partitions.get(partition).get(view).store(), key));
       }
     }
+    readNanos -= THREADS.getCurrentThreadCpuTime();
+    for (Read read : reads) {
+      answer.truncate(0);
+      read.rows().prepareRow(read.key(), RowStore.NEWEST_OFFSET, () -> {});
+      read.rows().writeFeatures(read.key(), time, answer);
+    }
+    readNanos += THREADS.getCurrentThreadCpuTime();
   }
 
   private void mergeChains() throws IOException {
@@ -185,15 +193,11 @@ final class LivePathBenchmark implements LiveRows.Owner {
   }
 
   private void printReport() {
-    System.out.printf("ns a record: %d; a read:", applyNanos / recordCount);
-    for (int view = 0; view < programs.size(); view++) {
-      System.out.printf(
-          " %s %d",
-          programs.get(view).getDefinition().name(),
-          readNanos[view] / ROUNDS_PER_REPORT / ROUND_DECISION_COUNT);
-    }
-    System.out.println();
-    Arrays.fill(readNanos, 0);
+    System.out.printf(
+        "ns a record: %d; a read: %d%n",
+        applyNanos / recordCount,
+        readNanos / ROUNDS_PER_REPORT / ROUND_DECISION_COUNT / programs.size());
+    readNanos = 0;
     applyNanos = 0;
     recordCount = 0;
   }

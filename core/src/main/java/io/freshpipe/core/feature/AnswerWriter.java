@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates a row's features, for {@link AnswerComposer}. */
 final class AnswerWriter {
@@ -41,8 +42,11 @@ final class AnswerWriter {
     incompleteFeatures.clear();
     for (int i = 0; i < totals.length; i++) {
       TotalPlan plan = program.totals.get(i);
-      BucketSeries series = (BucketSeries) row.openSection(plan.sectionIndex());
-      series.computeTotal(plan.window().computeFirstBucket(time), totals[i]);
+      if (findSection(row, plan.sectionIndex()) instanceof BucketSeries series) {
+        series.computeTotal(plan.window().computeFirstBucket(time), totals[i]);
+      } else {
+        totals[i].resetToEmptyBucket(plan.window().computeFirstBucket(time));
+      }
     }
     for (int i = 0; i < program.features.size(); i++) {
       if (!isFeatureUsed.test(i)) {
@@ -54,11 +58,9 @@ final class AnswerWriter {
       if (hasFailure(row, extension)) {
         incompleteFeatures.set(i);
       }
+      CappedValues cappedValues = (CappedValues) findSection(row, extension.cappedSectionIndex());
       List<CappedValues.Entry> capped =
-          extension.cappedSectionIndex() == ExtensionPlan.NO_SECTION
-              ? List.of()
-              : ((CappedValues) row.openSection(extension.cappedSectionIndex()))
-                  .selectEntries(time);
+          cappedValues == null ? List.of() : cappedValues.selectEntries(time);
       switch (program.features.get(i)) {
         case FeaturePlan.Bucketed plan when plan.function() == FeatureFunction.FIRST ->
             writeFirst(i, plan, capped, output);
@@ -70,8 +72,9 @@ final class AnswerWriter {
                 (RecentValues) row.openSection(plan.sectionIndex()),
                 plan,
                 capped,
-                ((CappedValues) row.openSection(extension.cappedSectionIndex()))
-                    .getDisplacedLiveRank(time),
+                cappedValues == null
+                    ? RecentValues.NO_RANK
+                    : cappedValues.getDisplacedLiveRank(time),
                 output);
         case FeaturePlan.TableRow plan ->
             ((TableRows) row.openSection(plan.sectionIndex())).writeFeature(output);
@@ -85,8 +88,10 @@ final class AnswerWriter {
                 .writeList(plan.limit(), time, value, output);
 
         case FeaturePlan.Distinct plan -> {
-          DistinctCounter counter = (DistinctCounter) row.openSection(plan.sectionIndex());
-          value.setLong(counter.countFrom(plan.window().computeFirstBucket(time)));
+          value.setLong(
+              findSection(row, plan.sectionIndex()) instanceof DistinctCounter counter
+                  ? counter.countFrom(plan.window().computeFirstBucket(time))
+                  : 0);
           writeFeature(i, output);
         }
       }
@@ -108,9 +113,15 @@ final class AnswerWriter {
   }
 
   private boolean hasFailure(RowState row, ExtensionPlan plan) {
-    return plan.failureSectionIndex() != ExtensionPlan.NO_SECTION
-        && ((FailureTimes) row.openSection(plan.failureSectionIndex()))
-            .hasFailure(plan.input(), plan.window().computeMinEventTime(evaluatedAt));
+    return findSection(row, plan.failureSectionIndex()) instanceof FailureTimes failures
+        && failures.hasFailure(plan.input(), plan.window().computeMinEventTime(evaluatedAt));
+  }
+
+  /** Returns null for {@link ExtensionPlan#NO_SECTION}, and may do so for an empty section. */
+  private static @Nullable RowSection findSection(RowState row, int index) {
+    return index != ExtensionPlan.NO_SECTION && row.mayHaveEntries(index)
+        ? row.openSection(index)
+        : null;
   }
 
   private void writeFirst(

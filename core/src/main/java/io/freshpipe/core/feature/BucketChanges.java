@@ -89,6 +89,11 @@ final class BucketChanges {
     return slots[findSlot(key)] - 1;
   }
 
+  /** See {@link RowSection#prefetchEntries}. */
+  long prefetchEntries() {
+    return size == 0 ? 0 : cells[size * STRIDE - 1] + slots.length;
+  }
+
   long estimateHeapBytes() {
     return (long) cells.length * Long.BYTES + (long) slots.length * Character.BYTES;
   }

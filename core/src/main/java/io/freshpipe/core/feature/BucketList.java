@@ -36,7 +36,7 @@ final class BucketList {
   }
 
   void clear() {
-    if (pages.size() > 1) {
+    if (!hasOnePage()) {
       pages.subList(0, pages.size() - 1).clear();
     }
     lastPage.limit = 0;
@@ -51,7 +51,9 @@ final class BucketList {
       return lastPage;
     }
     if (lastBase < 0 || lastPage.cells[lastBase] < bucket) {
-      return insertBucket(pages.size() - 1, lastPage.limit, bucket);
+      return lastPage.limit < MAX_PAGE_BUCKET_COUNT * stride
+          ? insertIntoPage(lastPage, lastPage.limit, bucket)
+          : insertBucket(pages.size() - 1, lastPage.limit, bucket);
     }
     int pageIndex = findPageIndex(bucket);
     BucketPage page = openPage(pageIndex);
@@ -71,6 +73,12 @@ final class BucketList {
 
   BucketPage getLastPage() {
     return lastPage;
+  }
+
+  /** See {@link RowSection#prefetchEntries}. */
+  long prefetchLastPage() {
+    long[] cells = lastPage.cells;
+    return cells[0] + cells[lastPage.limit / 2] + cells[Math.max(0, lastPage.limit - 1)];
   }
 
   int getOpenedSnapshot() {
@@ -97,7 +105,14 @@ final class BucketList {
 
   /** Merges the buckets from {@code firstBucket} to {@code endBucket - 1} into {@code total}. */
   void mergeRange(long firstBucket, long endBucket, BucketPage total) {
-    for (int i = findPageIndex(firstBucket); bucketCount > 0 && i < pages.size(); i++) {
+    if (hasOnePage()) {
+      if (bucketCount > 0) {
+        layout.mergeBuckets(
+            total, lastPage, lastPage.findBase(firstBucket), lastPage.findBase(endBucket));
+      }
+      return;
+    }
+    for (int i = findPageIndex(firstBucket); i < pages.size(); i++) {
       BucketPage page = readPage(i);
       int end = page.findBase(endBucket);
       layout.mergeBuckets(total, page, page.findBase(firstBucket), end);
@@ -178,9 +193,19 @@ final class BucketList {
       }
       packPagesExcept(page);
     }
-    page.insertBucket(openedSnapshot, bucket);
+    return insertIntoPage(page, openedSnapshot, bucket);
+  }
+
+  private BucketPage insertIntoPage(BucketPage page, int base, long bucket) {
+    page.insertBucket(base, bucket);
+    openedSnapshot = base;
     bucketCount++;
     return page;
+  }
+
+  /** It spares most rows the cache misses of {@link #pages}. */
+  private boolean hasOnePage() {
+    return lastPage.limit == bucketCount * stride;
   }
 
   /** Returns a page for changes. That may pack any other page but the last. */

@@ -53,6 +53,11 @@ final class BucketMap {
     return previousBucket;
   }
 
+  /** See {@link RowSection#prefetchEntries}. */
+  long prefetchEntries() {
+    return packed.prefetchEntries() + changes.prefetchEntries();
+  }
+
   int countFrom(long firstBucket) {
     int count = packed.countFrom(firstBucket);
     for (int i = 0; i < changes.size; i++) {

@@ -72,6 +72,12 @@ final class BucketPage {
     Arrays.fill(cells, base + 1, base + stride, 0);
   }
 
+  /** Leaves one bucket, without events. */
+  void resetToEmptyBucket(long bucket) {
+    limit = 0;
+    insertBucket(0, bucket);
+  }
+
   void removeBefore(int base) {
     limit -= base;
     copyCells(this, base, 0, limit);

@@ -52,9 +52,17 @@ final class BucketSeries extends RowSection {
   void setEvictionTime(long newEvictionTime) {
     if (newEvictionTime != evictionTime) {
       evictionTime = newEvictionTime;
+      long previousFirstBucket = firstBucket;
       firstBucket = window.computeFirstBucket(newEvictionTime);
-      removeExpiredBuckets();
+      if (firstBucket != previousFirstBucket) {
+        removeExpiredBuckets();
+      }
     }
+  }
+
+  @Override
+  long prefetchEntries() {
+    return buckets.prefetchLastPage();
   }
 
   @Override
@@ -154,8 +162,7 @@ final class BucketSeries extends RowSection {
 
   /** Makes the first bucket of {@code total} the merge of all buckets from {@code fromBucket}. */
   void computeTotal(long fromBucket, BucketPage total) {
-    total.limit = 0;
-    total.insertBucket(0, fromBucket);
+    total.resetToEmptyBucket(fromBucket);
     if (rollups == null) {
       buckets.mergeRange(fromBucket, Long.MAX_VALUE, total);
     } else {

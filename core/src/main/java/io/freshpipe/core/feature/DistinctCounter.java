@@ -87,6 +87,11 @@ final class DistinctCounter extends RowSection {
   }
 
   @Override
+  long prefetchEntries() {
+    return recent.prefetchEntries() + (sketch == null ? 0 : sketch.prefetchEntries());
+  }
+
+  @Override
   SectionCombiner createCombiner(long newEvictionTime) {
     return new DistinctCombiner(input, window, window.computeFirstBucket(newEvictionTime));
   }

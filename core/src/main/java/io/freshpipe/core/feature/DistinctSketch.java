@@ -31,6 +31,9 @@ final class DistinctSketch implements BucketMap.RaiseListener {
   /** Merging a level costs about as much for this many entries as adding one value by itself. */
   private static final int MAX_ENTRIES_PER_MERGED_VALUE = 32;
 
+  /** All but 1 in 16 values have a coupon in these levels. */
+  private static final int PREFETCHED_LEVEL_COUNT = 4;
+
   private static final int MAX_NEWTON_ITERATIONS = 64;
   private static final Hasher64 HASHER = Hashing.komihash5_0();
   private static final BucketLayout COUNT_LAYOUT = new BucketLayout(/* hasExactSums= */ false);
@@ -80,6 +83,15 @@ final class DistinctSketch implements BucketMap.RaiseListener {
   void setEvictionTime(long evictionTime) {
     firstBucket = window.computeFirstBucket(evictionTime);
     couponCounts.setEvictionTime(evictionTime);
+  }
+
+  /** See {@link RowSection#prefetchEntries}. */
+  long prefetchEntries() {
+    long checksum = couponCounts.prefetchEntries() + total.cells[0];
+    for (int level = 0; level < Math.min(levels.size(), PREFETCHED_LEVEL_COUNT); level++) {
+      checksum += levels.get(level).prefetchEntries();
+    }
+    return checksum;
   }
 
   void addOccurrence(long fingerprint, long bucket, SectionScratch scratch) {

@@ -124,6 +124,11 @@ final class PackedBucketMap {
     return current == key ? getBucket(start + index) : NO_BUCKET;
   }
 
+  /** See {@link RowSection#prefetchEntries}. */
+  long prefetchEntries() {
+    return (long) array.length + blocks.length;
+  }
+
   int countFrom(long firstBucket) {
     if (!hasBucketBefore(firstBucket)) {
       return size;

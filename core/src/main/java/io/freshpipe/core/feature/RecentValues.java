@@ -83,6 +83,11 @@ final class RecentValues extends RowSection {
     }
   }
 
+  @Override
+  long prefetchEntries() {
+    return (long) ranks.length + values.length + strings.length;
+  }
+
   /** Skips the indexes from {@code start} to {@code end - 1} with at most {@code rank}. */
   private static int findHigherRank(long[] updateRanks, int start, int end, long rank) {
     int index = start;

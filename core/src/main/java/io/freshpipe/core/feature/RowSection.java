@@ -38,6 +38,11 @@ abstract class RowSection {
     return null;
   }
 
+  /** Returns a value whose loads bring the newest entries into the CPU's cache. */
+  long prefetchEntries() {
+    return 0;
+  }
+
   /** Frees what only later updates or loads would use, in a row that stays decoded. */
   void releaseSpareMemory() {}
 

@@ -61,12 +61,16 @@ public final class RowState {
   private long growthAllowanceBytes;
   private long peakBytes;
 
+  // Keeps the compiler from removing the loads of prefetchSections.
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchChecksum;
+
   RowState(ViewProgram program) {
     this.program = program;
     plans = program.sections;
     sections =
         program.sections.stream().map(plan -> plan.factory().get()).toArray(RowSection[]::new);
-    maxAges = program.sections.stream().mapToLong(ViewProgram.SectionPlan::maxAge).toArray();
+    maxAges = program.sectionMaxAges;
     cappedIndexes = program.cappedSectionIndexes;
     featureCount = program.features.size();
     extraGrowthBytes = Arrays.stream(sections).mapToLong(RowSection::getExtraGrowthBytes).sum();
@@ -129,6 +133,27 @@ public final class RowState {
       prepareSection(index);
     }
     return sections[index];
+  }
+
+  /** Returns false only if a section is empty. It is cheaper than {@link #openSection}. */
+  boolean mayHaveEntries(int index) {
+    return index < sectionLimit && (states[index] != ENCODED || encodedLengths[index] > 0);
+  }
+
+  /**
+   * Loads the sections into the CPU's cache. Each is up to six dependent objects, and here their
+   * misses overlap.
+   */
+  public void prefetchSections() {
+    long checksum = 0;
+    // This loop loads the headers, on which the next one's virtual calls depend.
+    for (int i = 0; i < sectionLimit; i++) {
+      checksum += sections[i] instanceof BucketSeries ? 1 : 0;
+    }
+    for (int i = 0; i < sectionLimit; i++) {
+      checksum += sections[i].prefetchEntries();
+    }
+    prefetchChecksum = checksum;
   }
 
   /** Makes the row independent of the array that it was loaded from. */
@@ -312,12 +337,9 @@ public final class RowState {
 
   private boolean hasCappedValues(int mainIndex) {
     int index = cappedIndexes[mainIndex];
-    if (index == ExtensionPlan.NO_SECTION || index >= sectionLimit) {
-      return false;
-    }
-    return states[index] == ENCODED
-        ? encodedLengths[index] > 0
-        : !((CappedValues) sections[index]).isEmpty();
+    return index != ExtensionPlan.NO_SECTION
+        && mayHaveEntries(index)
+        && (states[index] == ENCODED || !((CappedValues) sections[index]).isEmpty());
   }
 
   /** Removes expired entries of decoded sections, and returns the cost of a load, in bytes. */

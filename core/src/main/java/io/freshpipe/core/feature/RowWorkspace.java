@@ -21,6 +21,7 @@ public final class RowWorkspace {
   private final ByteWriter encoding = new ByteWriter();
   private final ByteWriter sectionEncoding = new ByteWriter();
   private byte[] buffer = new byte[256];
+  private byte[] updateBuffer = new byte[0];
   private final ByteReader reader = new ByteReader(buffer);
   private RowState row;
   private boolean hasHeldLargeRow;
@@ -40,6 +41,14 @@ public final class RowWorkspace {
       buffer = new byte[2 * length];
     }
     return buffer;
+  }
+
+  /** Like {@link #getBuffer}, with another array, for updates that a decoded row is to take. */
+  public byte[] getUpdateBuffer(int length) {
+    if (updateBuffer.length < length) {
+      updateBuffer = new byte[2 * length];
+    }
+    return updateBuffer;
   }
 
   /**

@@ -52,6 +52,9 @@ public final class ViewProgram {
   /** For each section, the index of its {@link CappedValues} if it is a {@link RecentValues}. */
   final int[] cappedSectionIndexes;
 
+  /** For each section, its {@link SectionPlan#maxAge}. */
+  final long[] sectionMaxAges;
+
   private final ViewDefinition definition;
   private final long maxRecordCost;
   private final RecordEraser eraser;
@@ -76,6 +79,7 @@ public final class ViewProgram {
     this.definition = definition;
     streams = planner.createStreamPlans();
     sections = List.copyOf(planner.sections);
+    sectionMaxAges = sections.stream().mapToLong(SectionPlan::maxAge).toArray();
     totals = List.copyOf(planner.totals);
     features = List.of(planner.features);
     extensions = List.copyOf(planner.extensions);

@@ -48,7 +48,7 @@ final class ReplicaSet {
   private final MetadataGuard.Step childStep;
   private final ReplicaTimers timers = new ReplicaTimers();
   private final Map<Integer, RaftGroup> groups = new HashMap<>();
-  private final Map<Integer, Replica> replicasByPartition = new HashMap<>();
+  private final PartitionTable<Replica> replicasByPartition = new PartitionTable<>();
   private final List<Replica> replicas = new ArrayList<>();
   // Partitions whose files are still being deleted, and which cannot be created again until then.
   private final Set<Integer> deletingPartitions = new HashSet<>();
@@ -95,7 +95,7 @@ final class ReplicaSet {
   }
 
   @Nullable Replica findReplica(int partition) {
-    return replicasByPartition.get(partition);
+    return replicasByPartition.findValue(partition);
   }
 
   @Nullable RaftGroup findGroup(int groupId) {
@@ -145,7 +145,7 @@ final class ReplicaSet {
     } else {
       Replica replica = new Replica(context, storage, views, feeds, scheduler, timers);
       groups.put(groupId, replica.getGroup());
-      replicasByPartition.put(groupId, replica);
+      replicasByPartition.setValue(groupId, replica);
       replicas.add(replica);
       timers.addPartition(groupId);
     }
@@ -319,13 +319,14 @@ final class ReplicaSet {
     int groupId = group.getGroupId();
     LOGGER.info("deleting the replica of group {}, which this node no longer hosts", groupId);
     groups.remove(groupId);
-    Replica replica = replicasByPartition.remove(groupId);
+    Replica replica = findReplica(groupId);
     if (replica == null) {
       group.delete();
       return;
     }
     deletionCount++;
     lastDeletionBatchId = context.getCatalog().getErasureProgress().batchId();
+    replicasByPartition.setValue(groupId, null);
     replicas.remove(replica);
     timers.removePartition(groupId);
     deletingPartitions.add(groupId);

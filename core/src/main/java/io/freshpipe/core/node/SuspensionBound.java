@@ -11,7 +11,6 @@ import io.freshpipe.protocol.ClockSum;
 import io.freshpipe.protocol.message.ClockBaselines;
 import io.freshpipe.protocol.message.ClockReading;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,7 +30,7 @@ final class SuspensionBound {
   private List<List<ClockHistory>> historiesByMachine = List.of();
   private List<Integer> peerIds = List.of();
   private final Set<Integer> countedPeerIds = new HashSet<>();
-  private final Map<Integer, List<Integer>> countedHostIdsByPartition = new HashMap<>();
+  private final PartitionTable<List<Integer>> countedHostIdsByPartition = new PartitionTable<>();
   private long machineId = ClockReading.UNKNOWN_MACHINE;
   private boolean countsOwnClock;
 
@@ -86,13 +85,15 @@ final class SuspensionBound {
 
   /** Returns the last readings before {@code nanos} of a partition's replicas on other machines. */
   List<ClockBaselines.Peer> listBaselines(ClusterMetadata metadata, int partition, long nanos) {
-    List<Integer> hostIds =
-        countedHostIdsByPartition.computeIfAbsent(
-            partition,
-            _ ->
-                metadata.getPlacement(partition).hosts().stream()
-                    .filter(countedPeerIds::contains)
-                    .toList());
+    List<Integer> hostIds = countedHostIdsByPartition.findValue(partition);
+    if (hostIds == null) {
+      hostIds =
+          List.copyOf(
+              metadata.getPlacement(partition).hosts().stream()
+                  .filter(countedPeerIds::contains)
+                  .toList());
+      countedHostIdsByPartition.setValue(partition, hostIds);
+    }
     return network.listReadingsBefore(hostIds, nanos);
   }
 

@@ -7,6 +7,7 @@ import io.freshpipe.core.restore.LogStart;
 import io.freshpipe.core.restore.RecordedStart;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -22,6 +23,9 @@ public final class LogStartTracker {
   private final RandomGenerator random;
   private final NavigableMap<Long, LogStart> startsByIndex = new TreeMap<>();
   private LogStart lastStart = LogStart.NONE;
+  // The inputs for which hasRecordedStart was last true, which spare each read five cache misses.
+  private @Nullable LogStart matchedStart;
+  private Map<Integer, RecordedStart> matchedRecordedStarts = Map.of();
 
   LogStartTracker(RaftGroup group, LocalHistory history, RandomGenerator random) {
     this.group = group;
@@ -33,8 +37,16 @@ public final class LogStartTracker {
   /**
    * Returns false if the replica has yet to catch up, or its log was restored without the metadata.
    */
+  @SuppressWarnings("ReferenceEquality")
   public boolean hasRecordedStart() {
-    return lastStart.includesStart(getRecordedStart());
+    if (matchedStart != lastStart || matchedRecordedStarts != history.getRecordedStarts()) {
+      if (!lastStart.includesStart(getRecordedStart())) {
+        return false;
+      }
+      matchedStart = lastStart;
+      matchedRecordedStarts = history.getRecordedStarts();
+    }
+    return true;
   }
 
   /** Returns why a leader may not append records yet, or null. */

@@ -60,6 +60,11 @@ public final class LocalHistory {
     return recordedStarts.getOrDefault(partition, RecordedStart.NONE);
   }
 
+  /** Returns an immutable map, which is replaced whenever a start changes. */
+  public Map<Integer, RecordedStart> getRecordedStarts() {
+    return recordedStarts;
+  }
+
   public void applyMetadata(
       long version, HistoryId currentId, Map<Integer, RecordedStart> newRecordedStarts) {
     if (!currentId.equals(id)) {

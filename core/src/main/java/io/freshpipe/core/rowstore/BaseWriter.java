@@ -43,6 +43,8 @@ final class BaseWriter implements Closeable {
   private boolean needsFile;
   private boolean isClosed;
   private int blockBytes;
+  // The bytes of `chunk` that are in a checksum.
+  private int checksummedBytes;
   private long rowCount;
 
   /** Where a new base is stored. Either image is replaced by a file above memory_limit. */
@@ -165,7 +167,6 @@ final class BaseWriter implements Closeable {
   }
 
   private void addToBlock(byte[] array, int start, int length) throws IOException {
-    blockChecksum.update(array, start, length);
     blockBytes += length;
     for (int copied = 0; copied < length; ) {
       int count = Math.min(length - copied, CHUNK_BYTES - chunk.getSize());
@@ -177,12 +178,19 @@ final class BaseWriter implements Closeable {
     }
   }
 
+  /** One call for a block costs less than two for each of its rows. */
+  private void updateChecksum() {
+    blockChecksum.update(chunk.getArray(), checksummedBytes, chunk.getSize() - checksummedBytes);
+    checksummedBytes = chunk.getSize();
+  }
+
   private boolean canKeepLeaves() {
     return image != null || memory.hasSpaceForLeaves(0);
   }
 
   private void endBlock() throws IOException {
     if (blockBytes > 0) {
+      updateChecksum();
       leaves.addBlock(
           blockKey.getArray(), 0, blockKey.getSize(), blockBytes, (int) blockChecksum.getValue());
       blockChecksum.reset();
@@ -197,6 +205,7 @@ final class BaseWriter implements Closeable {
   }
 
   private void flushChunk() throws IOException {
+    updateChecksum();
     boolean isImageKept = chunk.getSize() <= memory.getFreeImageBytes();
     needsFile |= !isImageKept;
     if (needsFile) {
@@ -211,6 +220,7 @@ final class BaseWriter implements Closeable {
       dropImage();
     }
     chunk.truncate(0);
+    checksummedBytes = 0;
   }
 
   /** Creates the file, with the chunks that only the image has so far. */

@@ -85,6 +85,14 @@ final class CachedRows implements AutoCloseable {
         data, 0, stateLength, dataLength, evictionTime, memory.getMaxRowBytes());
   }
 
+  /** See {@link RowState#prefetchSections}. */
+  void prefetchDecodedRow(int location) {
+    int stateLength = table.getStateLength(location);
+    if (HeapRows.isHeapRowId(stateLength)) {
+      heapRows.getRow(stateLength).prefetchSections();
+    }
+  }
+
   boolean isPacked(int location) {
     return !HeapRows.isHeapRowId(table.getStateLength(location));
   }
@@ -102,8 +110,8 @@ final class CachedRows implements AutoCloseable {
     updateHeapAccounting();
   }
 
-  /** Moves a row to {@code target}. */
-  void moveRow(int location, int hash, CachedRows target, RowWorkspace workspace) {
+  /** Moves a row to {@code target}, and returns its location there. */
+  int moveRow(int location, int hash, CachedRows target, RowWorkspace workspace) {
     byte[] key = table.copyKey(location);
     int stateLength = table.getStateLength(location);
     int dataLength = table.getDataLength(location);
@@ -114,12 +122,14 @@ final class CachedRows implements AutoCloseable {
     }
     removeRow(location);
     updateHeapAccounting();
-    target.table.addRow(hash, key, 0, key.length, stateLength, data, 0, dataLength);
+    int newLocation =
+        target.table.addRow(hash, key, 0, key.length, stateLength, data, 0, dataLength);
     target.updateHeapAccounting();
+    return newLocation;
   }
 
-  /** Applies the encoded updates in {@code array}. */
-  void applyUpdates(
+  /** Applies the encoded updates in {@code array}, and returns the row's new location. */
+  int applyUpdates(
       int location,
       byte[] array,
       int start,
@@ -127,18 +137,22 @@ final class CachedRows implements AutoCloseable {
       long evictionTime,
       RowWorkspace workspace) {
     int stateLength = table.getStateLength(location);
+    int newLocation = location;
     if (HeapRows.isHeapRowId(stateLength)) {
       workspace.addUpdates(openRow(location, evictionTime, workspace), array, start, length);
       heapRows.recordUpdates(stateLength, length);
     } else if (isFoldDue(stateLength, table.getDataLength(location) + length)) {
       RowState row = openRow(location, evictionTime, workspace);
       workspace.addUpdates(row, array, start, length);
-      storeRow(location, row, stateLength < SMALL_STATE_BYTES ? MIN_PENDING_BYTES : 0, workspace);
+      newLocation =
+          storeRow(
+              location, row, stateLength < SMALL_STATE_BYTES ? MIN_PENDING_BYTES : 0, workspace);
     } else {
       int spareBytes = stateLength < MIN_PENDING_BYTES ? APPEND_SPARE_BYTES : 0;
-      table.appendData(location, array, start, length, spareBytes);
+      newLocation = table.appendData(location, array, start, length, spareBytes);
     }
     updateHeapAccounting();
+    return newLocation;
   }
 
   long getMemoryBytes() {
@@ -157,11 +171,13 @@ final class CachedRows implements AutoCloseable {
     accountedHeapBytes = 0;
   }
 
-  /** Replaces a packed row with {@code row}, in the form that suits its size. */
-  private void storeRow(int location, RowState row, int spareBytes, RowWorkspace workspace) {
+  /**
+   * Replaces a packed row with {@code row}, in the form that suits its size. Returns its location.
+   */
+  private int storeRow(int location, RowState row, int spareBytes, RowWorkspace workspace) {
     DetachedRow stored =
         DetachedRow.create(row, 0, computeMaxPackedBytes(program, memory), workspace);
-    table.replaceData(
+    return table.replaceData(
         location, registerRow(stored), stored.state(), 0, stored.state().length, spareBytes);
   }
 

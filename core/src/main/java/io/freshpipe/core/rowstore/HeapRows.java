@@ -9,7 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows that are too large to decode for each access. Their ids are negative. */
 final class HeapRows {
-  private static final int MAX_UNACCOUNTED_UPDATE_BYTES = 512;
+  /** A measurement visits every object of the row, so it must be rarer than its reads. */
+  private static final int MAX_UNACCOUNTED_UPDATE_BYTES = 2048;
+
+  /** A larger row is measured after one byte of updates for this many of its own. */
+  private static final int ROW_BYTES_PER_UNACCOUNTED_BYTE = 512;
 
   private static final class Entry {
     final RowState row;
@@ -57,7 +61,7 @@ final class HeapRows {
     entry.unaccountedUpdateBytes += byteCount;
     if (entry.unaccountedUpdateBytes
         > Math.max(
-            MAX_UNACCOUNTED_UPDATE_BYTES, entry.accountedBytes / MAX_UNACCOUNTED_UPDATE_BYTES)) {
+            MAX_UNACCOUNTED_UPDATE_BYTES, entry.accountedBytes / ROW_BYTES_PER_UNACCOUNTED_BYTE)) {
       updateAccounting(id);
     }
   }

@@ -357,7 +357,12 @@ public final class LiveRows implements RowStore, AutoCloseable {
     pastRows.evictUnusedRows(nowNanos);
     finishMergeIfDue(nowNanos);
     wasActive |= isActive();
-    updateLocator();
+    if (!getBase().lacksLocator()) {
+      // The task would keep an evicted image in memory.
+      cancelLocatorTask();
+    } else if (needsLocator()) {
+      manager.queueLocatorTask(this);
+    }
     if (nowNanos > cacheExpiryNanos) {
       cacheExpiryNanos = Long.MAX_VALUE;
       getCache().evictExpiredRows();
@@ -369,33 +374,36 @@ public final class LiveRows implements RowStore, AutoCloseable {
     return recentReadCount;
   }
 
-  private void updateLocator() {
+  /** Returns whether the base is read often enough for a {@link RowLocator}, and lacks one. */
+  boolean needsLocator() {
     // A promotion moves all of the view's reads to the new rows at once.
     double expectedReadCount = wasActive ? recentReadCount : manager.getViewReadCount(this);
+    long rowCount = getBase().getRowCount();
+    return getBase().lacksLocator()
+        && locatorTask == null
+        && (expectedReadCount - PRIOR_READ_COUNT) * MAX_LOCATED_ROWS_PER_READ > rowCount
+        && manager.hasSpareMemory(RowLocator.computeSizeBytes(rowCount));
+  }
+
+  void startLocatorTask() {
     RowBase base = getBase();
-    if (!base.lacksLocator()) {
-      // The task would keep an evicted image in memory.
-      cancelLocatorTask();
-    } else if (!manager.isLocating()
-        && (expectedReadCount - PRIOR_READ_COUNT) * MAX_LOCATED_ROWS_PER_READ > base.getRowCount()
-        && manager.hasSpareMemory(RowLocator.computeSizeBytes(base.getRowCount()))) {
-      manager.setLocating(true);
-      locatorTask =
-          manager
-              .getExecutor()
-              .submitTask(
-                  WorkClass.MAINTENANCE,
-                  programId,
-                  new LocateRowsTask(base.duplicate()),
-                  locator -> {
-                    endLocatorTask();
-                    base.adoptLocator(locator);
-                  },
-                  failure -> {
-                    endLocatorTask();
-                    handleFailure("indexing the base", failure);
-                  });
-    }
+    manager.setLocating(true);
+    locatorTask =
+        manager
+            .getExecutor()
+            .submitTask(
+                WorkClass.MAINTENANCE,
+                programId,
+                new LocateRowsTask(base.duplicate()),
+                locator -> {
+                  endLocatorTask();
+                  base.adoptLocator(locator);
+                  manager.startNextLocatorTask();
+                },
+                failure -> {
+                  endLocatorTask();
+                  handleFailure("indexing the base", failure);
+                });
   }
 
   private void cancelLocatorTask() {

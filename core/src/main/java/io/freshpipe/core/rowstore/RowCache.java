@@ -52,12 +52,7 @@ final class RowCache {
 
   /** Returns whether a row is cached, and has no update beyond {@code prefixes}. */
   boolean hasRowWithin(int hash, byte[] key, List<Prefix> prefixes) {
-    for (Prefix prefix : prefixes) {
-      if (prefix.getCachedBytes() > prefix.endByte()) {
-        return false;
-      }
-    }
-    return hasRow(hash, key);
+    return isWithin(prefixes) && hasRow(hash, key);
   }
 
   /**
@@ -66,11 +61,11 @@ final class RowCache {
    */
   @Nullable RowState findRow(
       int hash, byte[] key, List<Prefix> prefixes, long evictionTime, RowWorkspace workspace) {
-    if (!hasRowWithin(hash, key, prefixes)
-        || !tryRefreshRow(hash, key, prefixes, evictionTime, workspace)) {
+    int location =
+        isWithin(prefixes) ? refreshRow(hash, key, prefixes, evictionTime, workspace) : NO_LOCATION;
+    if (location == NO_LOCATION) {
       return null;
     }
-    int location = young.findRow(hash, key, 0, key.length);
     RowState row = young.openRow(location, evictionTime, workspace);
     if (young.isPacked(location) && recordFold(hash, evictionTime)) {
       young.keepDecoded(location, row, workspace);
@@ -92,26 +87,7 @@ final class RowCache {
    */
   boolean tryRefreshRow(
       int hash, byte[] key, List<Prefix> prefixes, long evictionTime, RowWorkspace workspace) {
-    if (young.findRow(hash, key, 0, key.length) == NO_LOCATION) {
-      int location = old.findRow(hash, key, 0, key.length);
-      if (location == NO_LOCATION) {
-        return false;
-      }
-      old.moveRow(location, hash, young, workspace);
-      if (mergedChains != null) {
-        int keyNode = mergedChains.findKeyNode(hash, key);
-        applyChain(
-            hash,
-            key,
-            new Prefix(mergedChains, keyNode, mergedChains.getChainBytes(keyNode)),
-            evictionTime,
-            workspace);
-      }
-    }
-    for (Prefix prefix : prefixes) {
-      applyChain(hash, key, prefix, evictionTime, workspace);
-    }
-    return true;
+    return refreshRow(hash, key, prefixes, evictionTime, workspace) != NO_LOCATION;
   }
 
   /** Adds a row. The caller records its updates with {@link UpdateChains#setCachedBytes}. */
@@ -174,17 +150,65 @@ final class RowCache {
     }
   }
 
-  private void applyChain(
-      int hash, byte[] key, Prefix prefix, long evictionTime, RowWorkspace workspace) {
-    UpdateChains.Range range = prefix.getRange(prefix.getCachedBytes());
-    if (range.getByteCount() > 0) {
-      prefix.markCached();
-      UpdateChains.Reader reader = new UpdateChains.Reader();
-      reader.selectRange(range);
-      for (int size = reader.readChunk(); size > 0; size = reader.readChunk()) {
-        int location = young.findRow(hash, key, 0, key.length);
-        young.applyUpdates(location, reader.getChunk(), 0, size, evictionTime, workspace);
+  private static boolean isWithin(List<Prefix> prefixes) {
+    for (Prefix prefix : prefixes) {
+      if (prefix.getCachedBytes() > prefix.endByte()) {
+        return false;
       }
     }
+    return true;
+  }
+
+  /** Returns the refreshed row's location in the young generation, or {@code NO_LOCATION}. */
+  private int refreshRow(
+      int hash, byte[] key, List<Prefix> prefixes, long evictionTime, RowWorkspace workspace) {
+    int location = young.findRow(hash, key, 0, key.length);
+    if (location == NO_LOCATION) {
+      location = moveOldRow(hash, key, evictionTime, workspace);
+    }
+    if (location != NO_LOCATION) {
+      young.prefetchDecodedRow(location);
+      for (Prefix prefix : prefixes) {
+        location = applyChain(location, prefix, evictionTime, workspace);
+      }
+    }
+    return location;
+  }
+
+  private int moveOldRow(int hash, byte[] key, long evictionTime, RowWorkspace workspace) {
+    int oldLocation = old.findRow(hash, key, 0, key.length);
+    if (oldLocation == NO_LOCATION) {
+      return NO_LOCATION;
+    }
+    int location = old.moveRow(oldLocation, hash, young, workspace);
+    if (mergedChains == null) {
+      return location;
+    }
+    int keyNode = mergedChains.findKeyNode(hash, key);
+    Prefix merged = new Prefix(mergedChains, keyNode, mergedChains.getChainBytes(keyNode));
+    return applyChain(location, merged, evictionTime, workspace);
+  }
+
+  /** Returns the row's new location. */
+  private int applyChain(int location, Prefix prefix, long evictionTime, RowWorkspace workspace) {
+    UpdateChains.Range range = prefix.getRange(prefix.getCachedBytes());
+    int byteCount = range.getByteCount();
+    if (byteCount <= 0) {
+      return location;
+    }
+    prefix.markCached();
+    if (byteCount <= LayeredRows.MAX_INLINE_CHAIN_BYTES) {
+      byte[] updates = workspace.getUpdateBuffer(byteCount);
+      range.copyTo(updates, 0);
+      return young.applyUpdates(location, updates, 0, byteCount, evictionTime, workspace);
+    }
+    int newLocation = location;
+    UpdateChains.Reader reader = new UpdateChains.Reader();
+    reader.selectRange(range);
+    for (int size = reader.readChunk(); size > 0; size = reader.readChunk()) {
+      newLocation =
+          young.applyUpdates(newLocation, reader.getChunk(), 0, size, evictionTime, workspace);
+    }
+    return newLocation;
   }
 }

@@ -36,6 +36,9 @@ public final class RowStoreManager {
 
   private static final int MAX_PRELOAD_COUNT = 2;
 
+  /** Locating the rows of this many bytes takes a worker up to 5 ms. */
+  private static final long LOCATED_BYTES_PER_HOUSEKEEPING = 8 << 20;
+
   /** With more stores, they take turns, so that a housekeeping has a bounded cost. */
   private static final int STORES_PER_HOUSEKEEPING = 1024;
 
@@ -54,6 +57,7 @@ public final class RowStoreManager {
   // Housekeeping fills these, so that the end of a task does not visit every store.
   private final Queue<LiveRows> mergeQueue = new ArrayDeque<>();
   private final Queue<RowLoader> preloadQueue = new ArrayDeque<>();
+  private final SequencedSet<LiveRows> locatorQueue = new LinkedHashSet<>();
   private boolean isRefillingPool;
   // How many stores a pass over plannedStores, and one over all stores, may visit by now.
   private long planningCredit;
@@ -65,6 +69,8 @@ public final class RowStoreManager {
   private long rebuildCount;
   private boolean isWarmingPostponed;
   private boolean isLocating;
+  // The size of the bases whose locators were started since the last housekeeping.
+  private long locatedBytes;
 
   private record ViewPartition(String view, int partition) {
     ViewPartition(LiveRows store) {
@@ -150,6 +156,8 @@ public final class RowStoreManager {
       }
       planPreloads(canVisitAllStores);
     }
+    locatedBytes = 0;
+    startNextLocatorTask();
     refillPagePool();
   }
 
@@ -226,6 +234,7 @@ public final class RowStoreManager {
     sampledChainBytes -= stores.remove(store) ? store.getSampledChainBytes() : 0;
     plannedStores.remove(store);
     mergeQueue.remove(store);
+    locatorQueue.remove(store);
     residentBases.removeStore(store);
     preloadQueue.remove(store.getLoader());
   }
@@ -240,9 +249,21 @@ public final class RowStoreManager {
     return memory.getUsedBytes() + byteCount <= memory.getLimitBytes() * SPARE_FRACTION;
   }
 
+  void queueLocatorTask(LiveRows store) {
+    locatorQueue.add(store);
+  }
+
   /** One {@link RowLocator} is built at a time, since a drop frees the memory for all at once. */
-  boolean isLocating() {
-    return isLocating;
+  void startNextLocatorTask() {
+    while (!isLocating
+        && locatedBytes < LOCATED_BYTES_PER_HOUSEKEEPING
+        && !locatorQueue.isEmpty()) {
+      LiveRows store = locatorQueue.removeFirst();
+      if (store.needsLocator()) {
+        locatedBytes += store.getBase().getSizeBytes();
+        store.startLocatorTask();
+      }
+    }
   }
 
   void setLocating(boolean isLocating) {

@@ -75,8 +75,11 @@ final class RowTable {
     return location;
   }
 
-  /** Appends to a row's data. If the row must move, it gets {@code spareBytes} more. */
-  void appendData(int location, byte[] array, int start, int length, int spareBytes) {
+  /**
+   * Appends to a row's data, and returns its location. A row that moves gets {@code spareBytes}
+   * more.
+   */
+  int appendData(int location, byte[] array, int start, int length, int spareBytes) {
     int dataLength = getDataLength(location);
     int usedBytes = getDataStart(location) + dataLength;
     int target = location;
@@ -85,10 +88,14 @@ final class RowTable {
     }
     copyIntoSlot(array, start, length, target, usedBytes);
     setField(target, DATA_LENGTH, dataLength + length);
+    return target;
   }
 
-  /** Replaces a row's data. If the row's slot is too small or exceeds the spare bytes, it moves. */
-  void replaceData(
+  /**
+   * Replaces a row's data, and returns its location. It moves if its slot is too small or exceeds
+   * the spare bytes.
+   */
+  int replaceData(
       int location, int stateLength, byte[] array, int start, int length, int spareBytes) {
     int dataStart = getDataStart(location);
     int slotBytes = slots.getSlotBytes(location);
@@ -100,6 +107,7 @@ final class RowTable {
     copyIntoSlot(array, start, length, target, dataStart);
     setField(target, STATE_LENGTH, stateLength);
     setField(target, DATA_LENGTH, length);
+    return target;
   }
 
   void removeRow(int location) {

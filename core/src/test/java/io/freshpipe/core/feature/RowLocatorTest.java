@@ -47,20 +47,33 @@ class RowLocatorTest {
   }
 
   @Test
-  void locatorsAreBuiltOneAtATime() {
+  void housekeepingStartsOneLocatorOfLargeBases() {
+    assertBasesWithoutLocator(9 << 20, 2, 1, 0);
+  }
+
+  @Test
+  void locatorsOfSmallBasesFollowEachOther() {
+    assertBasesWithoutLocator(1, 0);
+  }
+
+  /** {@code expectedCounts} has, for each housekeeping, how many of three bases lack a locator. */
+  private static void assertBasesWithoutLocator(int baseBytes, int... expectedCounts) {
     try (TestView view =
         new TestView(TestView.createFeature(FeatureFunction.LAST, "merchant", HOUR))) {
-      view.applyEvents(NOW, List.of(TestEvent.createLive("key", NOW, 0, "value")));
+      String value = "v".repeat(1 << 14);
+      for (int index = 0; index * value.length() < baseBytes; index++) {
+        view.applyEvents(NOW, List.of(TestEvent.createLive("key" + index, NOW, 0, value)));
+      }
       view.rows.compactRows(NOW);
       try (LiveRows first = view.rows.openSecondStore(false);
           LiveRows second = view.rows.openSecondStore(false)) {
         view.rows.runHousekeeping(1);
         for (int i = 0; i < 100; i++) {
-          view.readFeatures("key", NOW);
+          view.readFeatures("key0", NOW);
         }
 
         List<RowBase> bases = List.of(view.rows.getBase(), first.getBase(), second.getBase());
-        for (int expectedCount = 2; expectedCount >= 0; expectedCount--) {
+        for (int expectedCount : expectedCounts) {
           view.rows.runHousekeeping(1);
           assertThat(bases).filteredOn(RowBase::lacksLocator).hasSize(expectedCount);
         }

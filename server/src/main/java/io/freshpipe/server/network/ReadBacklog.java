@@ -7,7 +7,6 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The reads that wait for an event loop. While the wait is short, the oldest is next. Otherwise the
@@ -25,14 +24,15 @@ final class ReadBacklog {
 
   private final List<Queue<Entry>> queuesByRank =
       Stream.<Queue<Entry>>generate(ArrayDeque::new).limit(Request.Read.RANK_COUNT).toList();
+  // The reads of queuesByRank in arrival order. A taken one stays until it is the first.
+  private final Queue<Entry> arrivals = new ArrayDeque<>();
   private final Queue<Entry> lateReads = new ArrayDeque<>();
   private final AtomicLong shedCount = new AtomicLong();
-  private int timelyCount;
 
-  private record Entry(long queuedNanos, Runnable answer, Runnable refusal) {}
+  private record Entry(long queuedNanos, Runnable answer, Runnable refusal, int rank) {}
 
   boolean isEmpty() {
-    return timelyCount == 0 && lateReads.isEmpty();
+    return arrivals.isEmpty() && lateReads.isEmpty();
   }
 
   /** Returns how many reads have become late. Thread-safe. */
@@ -41,20 +41,17 @@ final class ReadBacklog {
   }
 
   void addRead(int rank, Runnable answer, Runnable refusal, long nowNanos) {
-    queuesByRank
-        .get(Math.clamp(rank, 0, Request.Read.RANK_COUNT - 1))
-        .add(new Entry(nowNanos, answer, refusal));
-    timelyCount++;
+    Entry entry =
+        new Entry(nowNanos, answer, refusal, Math.clamp(rank, 0, Request.Read.RANK_COUNT - 1));
+    arrivals.add(entry);
+    queuesByRank.get(entry.rank).add(entry);
   }
 
   /** Removes a read, and returns its answer or refusal. The backlog must not be empty. */
   Runnable takeNextAction(long nowNanos) {
-    Queue<Entry> oldest = findOldestQueue();
-    while (oldest != null && nowNanos - oldest.element().queuedNanos() > LATE_NANOS) {
-      lateReads.add(oldest.remove());
+    while (!arrivals.isEmpty() && nowNanos - arrivals.element().queuedNanos() > LATE_NANOS) {
+      lateReads.add(takeFirstOfRank(arrivals.element().rank()));
       shedCount.incrementAndGet();
-      timelyCount--;
-      oldest = findOldestQueue();
     }
     Entry late = lateReads.peek();
     if (late != null
@@ -62,30 +59,24 @@ final class ReadBacklog {
             || nowNanos - late.queuedNanos() > MAX_WAIT_NANOS)) {
       return lateReads.remove().refusal();
     }
+    Entry oldest = arrivals.peek();
     if (oldest == null) {
       return lateReads.remove().answer();
     }
-    timelyCount--;
-    if (nowNanos - oldest.element().queuedNanos() > MAX_FIFO_WAIT_NANOS) {
-      for (Queue<Entry> queue : queuesByRank) {
-        if (!queue.isEmpty()) {
-          return queue.remove().answer();
-        }
-      }
+    int rank = nowNanos - oldest.queuedNanos() > MAX_FIFO_WAIT_NANOS ? 0 : oldest.rank();
+    while (queuesByRank.get(rank).isEmpty()) {
+      rank++;
     }
-    return oldest.remove().answer();
+    return takeFirstOfRank(rank).answer();
   }
 
-  private @Nullable Queue<Entry> findOldestQueue() {
-    Queue<Entry> oldest = null;
-    long oldestNanos = Long.MAX_VALUE;
-    for (Queue<Entry> queue : queuesByRank) {
-      Entry first = queue.peek();
-      if (first != null && first.queuedNanos() < oldestNanos) {
-        oldest = queue;
-        oldestNanos = first.queuedNanos();
-      }
+  @SuppressWarnings("ReferenceEquality")
+  private Entry takeFirstOfRank(int rank) {
+    Entry entry = queuesByRank.get(rank).remove();
+    while (!arrivals.isEmpty()
+        && arrivals.element() != queuesByRank.get(arrivals.element().rank()).peek()) {
+      arrivals.remove();
     }
-    return oldest;
+    return entry;
   }
 }
