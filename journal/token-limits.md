@@ -20,3 +20,9 @@ Any team's token could overwrite another team's data, and a CI token needed `adm
 A node that lacks a stream's id answers `UNAVAILABLE`, since it could otherwise relay the write to a leader that has it.
 
 The checks of names and rates run only for a token that has such a limit.
+
+## Decisions beyond the rate
+
+An independent tester (a model) sent 50 decisions a second through a sidecar whose token had 20 requests a second on each of three nodes. Only 2 of 250 were fresh and accepted.
+A decision was two counted requests, so it failed if either was refused, and its resent reads then took the permits of the writes.
+Now a position counts with its write, and other reads leave half of the burst. The same run has 250 of 250. A modified client could send positions without writes, but a position is only answered for a stored event.

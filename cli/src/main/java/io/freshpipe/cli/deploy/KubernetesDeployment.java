@@ -103,11 +103,9 @@ final class KubernetesDeployment implements NodeIssuer {
   /** Writes the nodes' Secret and that of the chart's hook, and returns their file. */
   Path writeSecrets() throws IOException {
     if (!Files.exists(secrets.getTokenFile(HOOK_TOKEN_NAME))) {
-      // It needs only the status, so its name pattern excludes every view in use.
+      // It needs only the status, and no stream or view can have this name.
       secrets.addToken(
-          HOOK_TOKEN_NAME,
-          List.of(Role.READ),
-          entry -> entry.withLimits(List.of("helm_hook"), null, null));
+          HOOK_TOKEN_NAME, List.of(Role.READ), entry -> entry.withLimits(List.of("-"), null, null));
     }
     requireAllDirectories();
     SortedMap<Integer, Integer> nodeIds = listUnrevokedPods();

@@ -89,9 +89,9 @@ public final class NamePatterns {
 
   private static String toExpression(String pattern) {
     String[] literals = pattern.split("\\*", -1);
-    if (!pattern.matches("[\\w*]+") || literals.length > MAX_WILDCARD_COUNT + 1) {
+    if (!pattern.matches("[\\w.*-]+") || literals.length > MAX_WILDCARD_COUNT + 1) {
       throw new IllegalArgumentException(
-          "the name pattern '%s' must have only letters, digits, '_' and up to %d of '*'"
+          "the name pattern '%s' must have only letters, digits, '_', '.', '-' and up to %d of '*'"
               .formatted(pattern, MAX_WILDCARD_COUNT));
     }
     return Arrays.stream(literals).map(Pattern::quote).collect(Collectors.joining(".*"));

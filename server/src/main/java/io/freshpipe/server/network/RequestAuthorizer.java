@@ -13,6 +13,7 @@ import io.freshpipe.protocol.rejected.RejectedFormat;
 import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.server.security.Principal;
+import io.freshpipe.server.security.RequestRate;
 import io.freshpipe.server.security.Role;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +41,8 @@ final class RequestAuthorizer {
         refusal = new Refusal(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
       }
     }
-    if (refusal == null
-        && sender.rate() != null
-        && isCounted(request)
-        && sender.admitRequest() > 0) {
+    RequestRate rate = sender.rate();
+    if (refusal == null && rate != null && !admitRequest(sender, rate, request)) {
       return new Refusal(
           request instanceof Request.Write ? ErrorCode.THROTTLED : ErrorCode.OVERLOADED,
           sender.describeRateLimit());
@@ -85,20 +84,20 @@ final class RequestAuthorizer {
   }
 
   /** A client's own upkeep is not counted, or a busy client could not find a leader. */
-  private static boolean isCounted(Request request) {
+  private static boolean admitRequest(Principal sender, RequestRate rate, Request request) {
     return switch (request) {
-      case Request.Write _,
-          Request.Read _,
-          Request.Scan _,
-          Request.ListRejected _,
-          Request.AdvanceSequence _ ->
+      // A position needs a write, which is counted. Refusing one of the two would waste the other.
+      case Request.Read read when read.isBeforeEvent() && sender.findRefusal(Role.WRITE) == null ->
           true;
+      case Request.Read _ -> rate.admitRead(System.nanoTime());
+      case Request.Write _, Request.Scan _, Request.ListRejected _, Request.AdvanceSequence _ ->
+          sender.admitRequest() == 0;
       case Request.ReportSource _,
           Request.ReadClock _,
           Request.CheckOffsets _,
           Request.GetRouting _,
           Request.Inspect _ ->
-          false;
+          true;
     };
   }
 

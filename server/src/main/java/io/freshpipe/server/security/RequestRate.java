@@ -24,11 +24,23 @@ public final class RequestRate {
 
   /** Counts a request and returns 0, or returns the time after which one could be admitted. */
   public long admitRequest(long nowNanos) {
+    return admitRequest(nowNanos, BURST_NANOS);
+  }
+
+  /**
+   * Like {@link #admitRequest}, but leaves half of the burst to the other requests. A client
+   * resends a refused read far more often than a write, so reads would otherwise take every permit.
+   */
+  public boolean admitRead(long nowNanos) {
+    return admitRequest(nowNanos, Math.max(intervalNanos, BURST_NANOS / 2)) == 0;
+  }
+
+  private long admitRequest(long nowNanos, long burstNanos) {
     while (true) {
       long end = endNanos.get();
       long backlogNanos = Math.max(0, end - nowNanos) + intervalNanos;
-      if (backlogNanos > BURST_NANOS) {
-        return backlogNanos - BURST_NANOS;
+      if (backlogNanos > burstNanos) {
+        return backlogNanos - burstNanos;
       }
       if (endNanos.compareAndSet(end, nowNanos + backlogNanos)) {
         return 0;

@@ -20,7 +20,10 @@ class TokenFileTest {
     TokenFile limited =
         PLAIN.withToken(
             TokenFile.Entry.create("ci", List.of(Role.READ), "other")
-                .withLimits(List.of("fraud_*"), Instant.parse("2030-01-02T03:04:05Z"), 7));
+                .withLimits(
+                    List.of("fraud_*", "card-activity.v2"),
+                    Instant.parse("2030-01-02T03:04:05Z"),
+                    7));
 
     assertThat(PLAIN.formatYaml())
         .contains("format_version: 2")
@@ -36,7 +39,7 @@ class TokenFileTest {
       delimiter = '|',
       value = {
         "names: []|an empty list of names",
-        "names: ['a.b']|the name pattern 'a.b'",
+        "names: ['a b']|the name pattern 'a b'",
         "names: [null]|any of names",
         "name_list: [a]|any of names",
         "expires_at: tomorrow|expires_at",
