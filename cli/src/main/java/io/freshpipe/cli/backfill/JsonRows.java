@@ -2,8 +2,8 @@ package io.freshpipe.cli.backfill;
 
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.client.InvalidInputException;
-import io.freshpipe.server.http.EventParser;
-import io.freshpipe.server.http.ParsedEvent;
+import io.freshpipe.server.json.EventParser;
+import io.freshpipe.server.json.ParsedEvent;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;

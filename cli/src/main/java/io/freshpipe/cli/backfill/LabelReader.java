@@ -6,7 +6,7 @@ import io.freshpipe.client.InputProperty;
 import io.freshpipe.client.InvalidInputException;
 import io.freshpipe.client.NumberLiteral;
 import io.freshpipe.protocol.catalog.StreamSchema;
-import io.freshpipe.server.http.EventParser;
+import io.freshpipe.server.json.EventParser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package io.freshpipe.cli.backfill;
 
 import io.freshpipe.client.InvalidInputException;
-import io.freshpipe.server.http.EventParser;
 import io.freshpipe.server.http.GzipMembers;
+import io.freshpipe.server.json.EventParser;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.FilterInputStream;

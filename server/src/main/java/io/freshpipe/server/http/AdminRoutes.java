@@ -7,6 +7,7 @@ import io.freshpipe.core.node.Node;
 import io.freshpipe.core.pipeline.PipelineFormatter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.server.gateway.NodeGateway;
+import io.freshpipe.server.json.Json;
 import io.freshpipe.server.security.Role;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;

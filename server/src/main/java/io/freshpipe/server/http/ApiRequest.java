@@ -1,6 +1,7 @@
 package io.freshpipe.server.http;
 
 import io.freshpipe.client.routing.RoutingCore;
+import io.freshpipe.server.json.Json;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;

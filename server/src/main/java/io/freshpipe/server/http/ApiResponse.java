@@ -1,5 +1,6 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.server.json.Json;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;

@@ -7,6 +7,7 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.TableSchema;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.server.gateway.DataGateway;
+import io.freshpipe.server.json.Json;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -1,5 +1,6 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.server.json.Json;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.HashMap;
 import java.util.List;

@@ -2,6 +2,9 @@ package io.freshpipe.server.http;
 
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.server.json.EventParser;
+import io.freshpipe.server.json.Json;
+import io.freshpipe.server.json.ParsedEvent;
 import java.util.List;
 import tools.jackson.core.JsonParser;
 

@@ -1,5 +1,8 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.server.json.EventParser;
+import io.freshpipe.server.json.Json;
+import io.freshpipe.server.json.ParsedEvent;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.List;

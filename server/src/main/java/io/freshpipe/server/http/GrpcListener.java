@@ -7,6 +7,7 @@ import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.server.format.ProtobufSchemas;
 import io.freshpipe.server.gateway.RequestMemory;
+import io.freshpipe.server.json.Json;
 import io.freshpipe.server.network.PauseGuard;
 import io.freshpipe.server.network.Sockets;
 import io.grpc.MethodDescriptor;

@@ -1,6 +1,8 @@
 package io.freshpipe.server.http;
 
 import io.freshpipe.client.InputTimes;
+import io.freshpipe.server.json.EventParser;
+import io.freshpipe.server.json.Json;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -7,6 +7,7 @@ import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.server.json.Json;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;

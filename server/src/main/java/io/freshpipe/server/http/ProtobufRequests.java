@@ -6,6 +6,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import io.freshpipe.server.json.Json;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Locale;

@@ -1,6 +1,7 @@
 package io.freshpipe.server.http;
 
 import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.server.json.Json;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;

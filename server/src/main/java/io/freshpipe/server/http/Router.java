@@ -1,5 +1,6 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.server.json.Json;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;

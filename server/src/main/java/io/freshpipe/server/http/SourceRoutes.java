@@ -12,6 +12,7 @@ import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.SourcePart;
 import io.freshpipe.protocol.message.SourceProgress;
 import io.freshpipe.server.gateway.NodeGateway;
+import io.freshpipe.server.json.Json;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.HashMap;

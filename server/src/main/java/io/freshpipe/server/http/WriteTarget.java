@@ -5,6 +5,8 @@ import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.RowEncoder;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.server.json.Json;
+import io.freshpipe.server.json.ParsedEvent;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;

@@ -19,6 +19,7 @@ import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.record.ValueTag;
 import io.freshpipe.server.gateway.GatewayClients;
 import io.freshpipe.server.gateway.RequestMemory;
+import io.freshpipe.server.json.Json;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.time.Duration;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.client.NumberLiteral;
+import io.freshpipe.server.json.ParsedEvent;
 import io.freshpipe.server.security.ByteMutator;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

@@ -17,6 +17,7 @@ import io.freshpipe.protocol.rejected.RejectedEntry;
 import io.freshpipe.protocol.rejected.RejectedPage;
 import io.freshpipe.protocol.rejected.RejectedRecord;
 import io.freshpipe.server.gateway.RequestMemory;
+import io.freshpipe.server.json.Json;
 import io.freshpipe.server.network.ClientListener;
 import io.freshpipe.server.network.NodeLoop;
 import io.freshpipe.server.network.Sockets;

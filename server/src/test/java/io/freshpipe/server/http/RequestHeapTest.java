@@ -20,6 +20,7 @@ import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.server.gateway.GatewayClients;
 import io.freshpipe.server.gateway.RequestMemory;
+import io.freshpipe.server.json.ParsedEvent;
 import io.freshpipe.server.network.ClientListener;
 import io.freshpipe.server.network.NodeLoop;
 import io.freshpipe.server.network.Sockets;

@@ -1,4 +1,4 @@
-package io.freshpipe.server.http;
+package io.freshpipe.server.json;
 
 import io.freshpipe.client.NumberLiteral;
 import io.freshpipe.client.ParsedProperties;
@@ -127,14 +127,14 @@ public final class EventParser {
   }
 
   /** Converts the event that was read last, whose maps then no longer count. */
-  <T> T convertEvent(ParsedEvent event, Function<ParsedEvent, T> converter) {
+  public <T> T convertEvent(ParsedEvent event, Function<ParsedEvent, T> converter) {
     T converted = converter.apply(event);
     countBytes(-memberBytes);
     return converted;
   }
 
   /** Reads the value that starts at the parser's current token. A syntax error is thrown. */
-  ParsedEvent readEvent(JsonParser parser) {
+  public ParsedEvent readEvent(JsonParser parser) {
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       parser.skipChildren();
       return new ParsedEvent.Invalid("an event must be a JSON object");

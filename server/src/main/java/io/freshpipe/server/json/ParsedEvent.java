@@ -1,4 +1,4 @@
-package io.freshpipe.server.http;
+package io.freshpipe.server.json;
 
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

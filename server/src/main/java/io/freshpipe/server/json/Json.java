@@ -1,4 +1,4 @@
-package io.freshpipe.server.http;
+package io.freshpipe.server.json;
 
 import java.util.Arrays;
 import tools.jackson.core.JacksonException;
@@ -18,14 +18,15 @@ import tools.jackson.databind.json.JsonMapper;
  * The API's JSON dialect: UTF-8 only, with bounded nesting. A non-finite double is written as a
  * string.
  */
-final class Json {
-  static final int MAX_NESTING_DEPTH = 64;
-  static final int MAX_NUMBER_LENGTH = 1000;
+public final class Json {
+  public static final int MAX_NESTING_DEPTH = 64;
+  public static final int MAX_NUMBER_LENGTH = 1000;
 
-  static final JsonMapper MAPPER = createMapper(StreamReadConstraints.DEFAULT_MAX_TOKEN_COUNT);
+  public static final JsonMapper MAPPER =
+      createMapper(StreamReadConstraints.DEFAULT_MAX_TOKEN_COUNT);
 
   /** Has a non-finite double as a bare word, so that its type differs from that of a string. */
-  static final JsonMapper TYPED_MAPPER =
+  public static final JsonMapper TYPED_MAPPER =
       MAPPER
           .rebuild()
           .disable(JsonWriteFeature.WRITE_NAN_AS_STRINGS)
@@ -37,7 +38,7 @@ final class Json {
 
   private Json() {}
 
-  static JsonMapper createMapper(long maxTokenCount) {
+  public static JsonMapper createMapper(long maxTokenCount) {
     return JsonMapper.builder(
             JsonFactory.builder()
                 // Threads that create a parser for each event would contend for the default pool.
@@ -57,7 +58,7 @@ final class Json {
   }
 
   /** Returns the index of the first byte after a UTF-8 byte-order mark, or 0 if there is none. */
-  static int skipByteOrderMark(byte[] bytes) {
+  public static int skipByteOrderMark(byte[] bytes) {
     return countByteOrderMarkBytes(bytes, 0, bytes.length);
   }
 
@@ -70,14 +71,14 @@ final class Json {
   }
 
   /** Shortens a caller's text for use in an error message. */
-  static String abbreviateText(String text) {
+  public static String abbreviateText(String text) {
     return text.codePointCount(0, text.length()) <= MAX_QUOTED_LENGTH
         ? text
         : text.substring(0, text.offsetByCodePoints(0, MAX_QUOTED_LENGTH)) + "...";
   }
 
   /** Describes a syntax error without the parser's class and feature names. */
-  static String describeError(JacksonException error) {
+  public static String describeError(JacksonException error) {
     if (error instanceof StreamConstraintsException) {
       return "the JSON exceeds a limit: "
           + error.getOriginalMessage().replaceAll(", from `[^`]*`", "");
