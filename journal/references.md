@@ -20,6 +20,19 @@ A chargeback names only its payment, and must count under that payment's card an
 - **A topic's** records share one queue, whose barrier holds all partitions, since their own are unknown. A declared source has no such rule, so `apply` refuses it. It also refuses a lookup by which payments would wait for such a topic, and that topic for them.
 - **`window_time_field`** replaces the time in an update's rank, and nothing else. It is capped at the event time, so all history that a fold skips by event time is outside the window too.
 
+## Finding an old payment
+
+At Kestrel Pay's rates, 35 days of a partition are about 627 segments of 362,000 payments. A microbenchmark searched one such segment 627 times for a missing UUID, in memory, so it omits opening files and the disk.
+
+| search of a segment | ms in all, over 10 warm rounds |
+| --- | --- |
+| The block index, and one block's keys | 63 to 161 |
+| One page of a Bloom filter of keys | 2 to 7 |
+
+The filter for duplicates hashes the event's second, which a chargeback lacks. So a section whose keys are its event ids also adds each key alone, for 3.6% more bytes in that section.
+A new summary field would have needed a feature level, since 0.4.0 refuses unknown ones. Marker entries in each page need none: a segment without them is searched by its index. Stubs keep their filters, so a miss needs no request to the object store.
+`RewriteHeap` omits the 10 bytes for each such record.
+
 ## Beside other features
 
 | feature | meaning |

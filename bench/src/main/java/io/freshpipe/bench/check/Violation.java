@@ -17,6 +17,8 @@ public record Violation(Kind kind, String detail) {
     /** A {@code before_write} answer is not at the offset just before its event. */
     WRONG_POSITION,
     WRONG_VALUE,
+    /** A training row differs from the answer of its decision. */
+    WRONG_TRAINING_ROW,
     VALID_EVENT_REJECTED,
     /** A key or version could not be read back, so its writes are not shown to be kept. */
     UNREADABLE,

@@ -4,6 +4,7 @@ import io.freshpipe.bench.workload.Durations;
 import io.freshpipe.bench.workload.GeneratedEvent;
 import io.freshpipe.bench.workload.StreamModel;
 import io.freshpipe.bench.workload.WorkloadFile;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A feature's definition, compiled for the oracle.
  *
  * @param windowMillis the window, or 0 for none
+ * @param usesLookup whether a failed lookup can make it incomplete
  */
 record Feature(
     String name,
@@ -23,7 +25,8 @@ record Feature(
     long resolutionMillis,
     int length,
     double quantile,
-    long halfLifeMillis) {
+    long halfLifeMillis,
+    boolean usesLookup) {
   private static final Set<String> FUNCTIONS =
       Set.of(
           "count",
@@ -58,7 +61,9 @@ record Feature(
             : Durations.parse(spec.resolution()).toMillis(),
         Objects.requireNonNullElse(spec.n(), 1),
         Objects.requireNonNullElse(spec.quantile(), 0.0),
-        spec.halfLife() == null ? 0 : Durations.parse(spec.halfLife()).toMillis());
+        spec.halfLife() == null ? 0 : Durations.parse(spec.halfLife()).toMillis(),
+        Arrays.stream((spec.value() + " " + spec.where()).split("\\W+"))
+            .anyMatch(stream.spec().getLookups()::containsKey));
   }
 
   private static Expression compileExpression(@Nullable String text, StreamModel stream) {

@@ -18,7 +18,7 @@ final class NumericAccumulator extends Accumulator {
 
   @Override
   void addSample(Sample sample) {
-    long bucket = feature.computeBucket(sample.getEventTime());
+    long bucket = feature.computeBucket(sample.source().event().computeWindowTime());
     buckets.computeIfAbsent(bucket, _ -> new Moments()).addValue(sample.value());
     if (bucket >= windowStart) {
       window.addValue(sample.value());

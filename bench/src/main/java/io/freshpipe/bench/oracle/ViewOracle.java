@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes a view's expected values from events, with no code from the engine. */
 public final class ViewOracle {
+  /** The entry of an answer's values that lists the incomplete ones, if there are any. */
+  public static final String INCOMPLETE_FEATURES = "$incomplete";
+
   private final List<Feature> features = new ArrayList<>();
   private final List<String> requestNames;
   private final Map<Integer, List<Expression>> groupPartsByStream = new HashMap<>();
@@ -106,7 +109,12 @@ public final class ViewOracle {
                 .get(index)
                 .evaluate(evaluatedAt, extractSamples(feature, groupEvents, firstBucket));
         columns[index] = actual.get(feature.name());
-        compareValue(feature.name(), expected, actual, mismatches);
+        // The client cannot know which keys stored an attempt whose lookup failed.
+        if (!(feature.usesLookup()
+            && actual.get(INCOMPLETE_FEATURES) instanceof List<?> names
+            && names.contains(feature.name()))) {
+          compareValue(feature.name(), expected, actual, mismatches);
+        }
       }
       if (mismatches.isEmpty()) {
         // The answer's own features are the inputs, since some may be approximate.
@@ -146,7 +154,8 @@ public final class ViewOracle {
     List<Accumulator.Sample> samples = new ArrayList<>();
     for (LoggedEvent logged : events) {
       Object value = feature.extractValue(logged.event());
-      if (value != null && feature.computeBucket(logged.event().eventTime()) >= firstBucket) {
+      if (value != null
+          && feature.computeBucket(logged.event().computeWindowTime()) >= firstBucket) {
         samples.add(new Accumulator.Sample(value, logged));
       }
     }

@@ -54,6 +54,7 @@ public final class BenchRun {
   private final List<HttpConnections> httpClients = new ArrayList<>();
   private final Map<Integer, KafkaEventSender> kafkaSenders = new HashMap<>();
   private final Map<String, Double> usageFigures = new ConcurrentHashMap<>();
+  private final List<TableDriver> tables = new ArrayList<>();
   private final AtomicLong backfillRate = new AtomicLong();
   private final Map<Integer, Map<String, Object>> faultEntries = new ConcurrentSkipListMap<>();
 
@@ -145,6 +146,7 @@ public final class BenchRun {
         }
       }
       if (generator.isWriter()) {
+        loadTables(observer);
         loadHistory(observer);
       } else {
         context.recorder().visitCheckers(HistoryChecker::skipValueChecks).get();
@@ -162,6 +164,17 @@ public final class BenchRun {
                 context, observer, view, Catalog.ACTIVE_VERSION, HistoryChecker::checkReadBack)
             .verifyKeys(keys.stream());
       }
+      if (options.decides() && options.loadInterface() == LoadInterface.JAVA && !tables.isEmpty()) {
+        context.listener().onMessage("comparing decisions with their training rows");
+        result
+            .counts()
+            .put(
+                "checked_training_row_count",
+                recorder.getTrainingVerifier().verifyRows(context, observer));
+      }
+      tables.forEach(
+          table ->
+              result.counts().merge("checked_table_row_count", table.getCheckedCount(), Long::sum));
       result.counts().putAll(recorder.finishChecks());
       if (nodes != null) {
         ServerUsage usage = new ServerUsage(nodes);
@@ -281,6 +294,15 @@ public final class BenchRun {
             / (workload.getClusterEventRate()
                 * workload.getFile().load().computeHistoryLength().toSeconds()));
     facts.put("seed", workload.getScale().seed());
+  }
+
+  private void loadTables(FreshpipeClient observer) throws IOException {
+    for (Map.Entry<String, WorkloadFile.TableRows> entry :
+        workload.getFile().getTableRows().entrySet()) {
+      tables.add(
+          new TableDriver(context, entry.getKey(), entry.getValue(), connectClient(), observer));
+      tables.getLast().loadRows();
+    }
   }
 
   private void loadHistory(FreshpipeClient client) throws InterruptedException {
@@ -411,6 +433,7 @@ public final class BenchRun {
 
   private void addBackgroundWork(
       List<TaskGroup.Task> drivers, Schedule schedule, ReplayDriver replays) {
+    tables.forEach(table -> drivers.add(() -> table.updateRows(schedule)));
     if (generator.index() == 0) {
       drivers.add(replays::pollProgress);
       if (options.replayMultiple() > 0) {

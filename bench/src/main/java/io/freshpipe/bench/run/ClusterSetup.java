@@ -34,7 +34,13 @@ final class ClusterSetup {
       streams.put(
           BARRIER_NAME,
           new WorkloadFile.StreamSpec(
-              "2d", Map.of("run_id", "string"), Map.of("generator_group", "run_id")));
+              "2d",
+              Map.of("run_id", "string"),
+              Map.of("generator_group", "run_id"),
+              null,
+              null,
+              null,
+              null));
       WorkloadFile.FeatureSpec count =
           new WorkloadFile.FeatureSpec(
               BARRIER_NAME, "count", null, null, "1d", null, null, null, null);
@@ -46,7 +52,9 @@ final class ClusterSetup {
     Set<String> unreadyViews = new TreeSet<>(views.keySet());
     if (context.options().generator().index() == 0) {
       context.admin().fetchViews().forEach(status -> views.remove(status.name()));
-      context.admin().applyPipeline(new WorkloadFile.Pipeline(streams, views), 0);
+      context
+          .admin()
+          .applyPipeline(new WorkloadFile.Pipeline(pipeline.tables(), streams, views), 0);
     }
     long startNanos = context.clock().getNanos();
     while (!unreadyViews.isEmpty()) {

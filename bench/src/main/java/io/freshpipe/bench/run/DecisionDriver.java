@@ -191,6 +191,12 @@ final class DecisionDriver {
       ReadRequest request = requests.get(position);
       BiConsumer<HistoryChecker, Answer> check = HistoryChecker::checkAnswer;
       if (request.written() != null) {
+        if (result.beforeWrite() && result.status() == ReadStatus.FRESH) {
+          context
+              .recorder()
+              .getTrainingVerifier()
+              .offerAnswer(request, request.written().getEvent(), result);
+        }
         check =
             result.beforeWrite() ? HistoryChecker::checkBeforeWrite : HistoryChecker::checkFallback;
       }

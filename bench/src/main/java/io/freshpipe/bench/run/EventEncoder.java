@@ -44,7 +44,7 @@ final class EventEncoder {
         builders.get(event.stream().id()).begin(event.eventId(), event.eventTime());
     int[] indexes = fieldIndexes.get(event.stream().id());
     for (int field = 0; field < indexes.length; field++) {
-      switch (event.values()[field]) {
+      switch (event.getSentValue(field)) {
         case null -> {}
         case Long value -> builder.setLong(indexes[field], value);
         case Double value -> builder.setDouble(indexes[field], value);

@@ -101,7 +101,14 @@ record HttpDecisionReader(HttpConnections connections, boolean usesSidecar)
         UNKNOWN_PARTITION,
         NodeAddress.NO_NODE,
         result.has("features")
-            ? Features.of(FEATURE_READER.readValue(result.path("features")))
+            ? Features.of(
+                ReadRequest.addIncompleteNames(
+                    FEATURE_READER.readValue(result.path("features")),
+                    result
+                        .path("incomplete_features")
+                        .valueStream()
+                        .map(JsonNode::asString)
+                        .toList()))
             : Features.EMPTY,
         status == ReadStatus.FRESH
             ? null

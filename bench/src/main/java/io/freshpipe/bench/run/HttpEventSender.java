@@ -61,10 +61,12 @@ final class HttpEventSender implements EventSender {
 
   static void writeEvent(JsonGenerator json, GeneratedEvent event) {
     json.writeStartObject();
-    json.writeStringProperty("event_id", event.eventId());
+    if (event.stream().eventIdIndex() < 0) {
+      json.writeStringProperty("event_id", event.eventId());
+    }
     json.writeNumberProperty("event_time", event.eventTime());
     for (int index = 0; index < event.values().length; index++) {
-      json.writePOJOProperty(event.stream().fieldNames().get(index), event.values()[index]);
+      json.writePOJOProperty(event.stream().fieldNames().get(index), event.getSentValue(index));
     }
     json.writeEndObject();
   }

@@ -157,6 +157,13 @@ final class ProducerDriver {
       if (decidedShare > 0 && event.stream().id() == 0 && random.nextDouble() < decidedShare) {
         return;
       }
+      if (event.stream().spec().reference() != null) {
+        GeneratedEvent referenced = context.recorder().getReferencedEvents().selectEvent(random);
+        if (referenced == null) {
+          return;
+        }
+        event = context.workload().getEnrichment().referTo(event, referenced);
+      }
       batch.add(
           new Send(new TrackedWrite(event, nowNanos), dueNanos, random.nextDouble() < probeShare));
     }

@@ -2,10 +2,14 @@ package io.freshpipe.bench.run;
 
 import io.freshpipe.bench.check.Answer;
 import io.freshpipe.bench.check.TrackedWrite;
+import io.freshpipe.bench.oracle.ViewOracle;
 import io.freshpipe.bench.workload.ViewModel;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One key's read, as the checker needs it. */
@@ -47,7 +51,19 @@ record ReadRequest(
         result.stalenessBoundMillis().orElseThrow(),
         result.offset(),
         result.evaluatedAt(),
-        result.features()::getValues,
+        () ->
+            addIncompleteNames(
+                result.features().getValues(), result.features().getIncompleteFeatures()),
         written);
+  }
+
+  static Map<String, @Nullable Object> addIncompleteNames(
+      Map<String, @Nullable Object> values, List<String> names) {
+    if (names.isEmpty()) {
+      return values;
+    }
+    Map<String, @Nullable Object> marked = new HashMap<>(values);
+    marked.put(ViewOracle.INCOMPLETE_FEATURES, names);
+    return marked;
   }
 }

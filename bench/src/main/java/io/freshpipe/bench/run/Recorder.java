@@ -42,7 +42,11 @@ final class Recorder {
   private final RunListener listener;
   private final boolean hasSources;
 
+  private final ReferencedEvents referencedEvents;
+  private final TrainingVerifier trainingVerifier = new TrainingVerifier();
+
   Recorder(Workload workload, int clientCount, RunListener listener) {
+    referencedEvents = new ReferencedEvents(workload);
     this.listener = listener;
     hasSources = workload.getFile().sources() != null;
     int maxShardCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, Long.SIZE);
@@ -95,6 +99,7 @@ final class Recorder {
   }
 
   void checkBatch(List<WriteOutcome> outcomes, long sentNanos, long receivedNanos) {
+    referencedEvents.addEvents(outcomes);
     submitByShard(
         outcomes,
         outcome -> outcome.write().getEvent(),
@@ -103,6 +108,7 @@ final class Recorder {
 
   /** Like {@link #checkBatch} for each call, but the calls of one event share a task. */
   void checkCalls(List<CompletedCall> calls) {
+    calls.forEach(call -> referencedEvents.addEvents(call.outcomes()));
     List<CompletedCall> singleEventCalls = new ArrayList<>(calls.size());
     for (CompletedCall call : calls) {
       if (call.outcomes.size() == 1) {
@@ -204,5 +210,13 @@ final class Recorder {
     counts.put(
         "violation_count", violationCounts.values().stream().mapToLong(Long::longValue).sum());
     return counts;
+  }
+
+  ReferencedEvents getReferencedEvents() {
+    return referencedEvents;
+  }
+
+  TrainingVerifier getTrainingVerifier() {
+    return trainingVerifier;
   }
 }

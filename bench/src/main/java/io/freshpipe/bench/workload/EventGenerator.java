@@ -133,6 +133,10 @@ public final class EventGenerator {
       values[stream.keyFieldIndexes().get(slot)] = keySpace.formatKey(keyIndexes[slot]);
     }
     String eventId = new UUID(random.nextLong(), random.nextLong()).toString();
+    if (stream.eventIdIndex() >= 0) {
+      values[stream.eventIdIndex()] = eventId;
+    }
+    workload.getEnrichment().fillLookups(stream, values);
     return new GeneratedEvent(stream, eventId, eventTime, backfill, keyIndexes, values);
   }
 

@@ -15,4 +15,16 @@ public record GeneratedEvent(
     long eventTime,
     boolean backfill,
     int[] keyIndexes,
-    @Nullable Object[] values) {}
+    @Nullable Object[] values) {
+  /** Returns null for a value that the cluster must fill in. */
+  public @Nullable Object getSentValue(int fieldIndex) {
+    return !backfill && stream.filledIndexes().contains(fieldIndex) ? null : values[fieldIndex];
+  }
+
+  /** Returns the time that chooses the event's bucket. */
+  public long computeWindowTime() {
+    return stream.windowTimeIndex() >= 0 && values[stream.windowTimeIndex()] instanceof Long time
+        ? Math.min(time, eventTime)
+        : eventTime;
+  }
+}

@@ -10,6 +10,7 @@ import java.util.Map;
 public final class Workload {
   private final WorkloadFile file;
   private final Scale scale;
+  private final Enrichment enrichment;
   private final Map<String, KeySpace> keySpaces = new LinkedHashMap<>();
   private final Map<String, StreamModel> streams = new LinkedHashMap<>();
   private final List<ViewModel> views = new ArrayList<>();
@@ -29,6 +30,7 @@ public final class Workload {
               keySpaces.put(name, new KeySpace(keySpaces.size(), name, spec, scale, hasHotKey));
             });
     file.traffic().keySet().forEach(name -> streams.put(name, resolveStream(name)));
+    enrichment = new Enrichment(file, List.copyOf(streams.values()));
     file.pipeline().views().forEach((name, spec) -> views.add(resolveView(name, spec)));
   }
 
@@ -36,12 +38,28 @@ public final class Workload {
     WorkloadFile.StreamSpec spec = getRequired(file.pipeline().streams(), name, "pipeline stream");
     List<String> fieldNames = List.copyOf(spec.fields().keySet());
     spec.keys().values().forEach(field -> getRequired(spec.fields(), field, "key field"));
+    // The event id's key has no key space, since no view reads it.
+    Map<String, String> keys = new LinkedHashMap<>(spec.keys());
+    keys.values().remove(spec.eventIdField());
+    List<String> filledNames = new ArrayList<>(spec.getLookups().keySet());
+    WorkloadFile.ReferenceSpec reference = spec.reference();
+    if (reference != null) {
+      if (!streams.keySet().stream().limit(1).toList().contains(reference.stream())) {
+        throw new IllegalArgumentException(
+            "stream " + name + " can refer only to the first stream of traffic");
+      }
+      filledNames.addAll(reference.fields().keySet());
+    }
     return new StreamModel(
         streams.size(),
         name,
         fieldNames,
-        spec.keys().keySet().stream().map(this::getKeySpace).toList(),
-        spec.keys().values().stream().map(fieldNames::indexOf).toList());
+        keys.keySet().stream().map(this::getKeySpace).toList(),
+        keys.values().stream().map(fieldNames::indexOf).toList(),
+        spec,
+        filledNames.stream().map(fieldNames::indexOf).toList(),
+        fieldNames.indexOf(String.valueOf(spec.eventIdField())),
+        fieldNames.indexOf(String.valueOf(spec.windowTimeField())));
   }
 
   private ViewModel resolveView(String name, WorkloadFile.ViewSpec spec) {
@@ -76,7 +94,11 @@ public final class Workload {
     return List.copyOf(keySpaces.values());
   }
 
-  KeySpace getKeySpace(String entity) {
+  public Enrichment getEnrichment() {
+    return enrichment;
+  }
+
+  public KeySpace getKeySpace(String entity) {
     return getRequired(keySpaces, entity, "entity");
   }
 

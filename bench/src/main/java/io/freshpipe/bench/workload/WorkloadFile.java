@@ -28,6 +28,7 @@ public record WorkloadFile(
     @Nullable HotKey hotKey,
     @Nullable Bursts bursts,
     @Nullable Sources sources,
+    @Nullable Map<String, TableRows> tableRows,
     Pipeline pipeline) {
   private static final YAMLMapper YAML =
       YAMLMapper.builder()
@@ -47,6 +48,10 @@ public record WorkloadFile(
       throw new IllegalArgumentException(
           "late_share must be 0 with sources, since the bound does not cover late events");
     }
+  }
+
+  public Map<String, TableRows> getTableRows() {
+    return Objects.requireNonNullElse(tableRows, Map.of());
   }
 
   /** Parses YAML text, or throws {@link IllegalArgumentException} with the cause. */
@@ -96,7 +101,7 @@ public record WorkloadFile(
   private WorkloadFile mapEntities(UnaryOperator<Entity> mapper) {
     Map<String, Entity> mapped = new LinkedHashMap<>(entities);
     mapped.replaceAll((_, entity) -> mapper.apply(entity));
-    return new WorkloadFile(load, mapped, traffic, hotKey, bursts, sources, pipeline);
+    return new WorkloadFile(load, mapped, traffic, hotKey, bursts, sources, tableRows, pipeline);
   }
 
   /**
@@ -177,7 +182,14 @@ public record WorkloadFile(
   public record SourceChange(List<String> sources, List<String> retiredSources) {}
 
   /** A pipeline file. */
-  public record Pipeline(Map<String, StreamSpec> streams, Map<String, ViewSpec> views) {
+  public record Pipeline(
+      @Nullable Map<String, TableSpec> tables,
+      Map<String, StreamSpec> streams,
+      Map<String, ViewSpec> views) {
+    public Pipeline(Map<String, StreamSpec> streams, Map<String, ViewSpec> views) {
+      this(null, streams, views);
+    }
+
     public String toYaml() {
       return formatYaml(this);
     }
@@ -185,7 +197,29 @@ public record WorkloadFile(
 
   /** A stream of a pipeline file. */
   public record StreamSpec(
-      String retention, Map<String, String> fields, Map<String, String> keys) {}
+      String retention,
+      Map<String, String> fields,
+      Map<String, String> keys,
+      @Nullable String eventIdField,
+      @Nullable Map<String, LookupSpec> lookups,
+      @Nullable ReferenceSpec reference,
+      @Nullable String windowTimeField) {
+    public Map<String, LookupSpec> getLookups() {
+      return Objects.requireNonNullElse(lookups, Map.of());
+    }
+  }
+
+  /** A table of a pipeline file. */
+  public record TableSpec(String key, Map<String, String> fields) {}
+
+  /** A table's rows: one for each key of {@code entity}. */
+  public record TableRows(String entity, double updatesPerSecond, Map<String, Value> values) {}
+
+  /** A lookup of a table, whose {@code key} is a field. */
+  public record LookupSpec(String table, String key, String field) {}
+
+  /** A reference to the first stream's event ids. */
+  public record ReferenceSpec(String stream, String key, Map<String, String> fields) {}
 
   /** A view of a pipeline file. The benchmark assigns {@code version}. */
   public record ViewSpec(

@@ -37,6 +37,8 @@ class WorkloadTest {
             List.of(100, 60, 40),
             "declared-sources.yaml",
             List.of(3, 2),
+            "lookups.yaml",
+            List.of(8, 2, 5),
             "card-only.yaml",
             List.of(10));
     for (Map.Entry<String, List<Integer>> entry : expected.entrySet()) {

@@ -17,8 +17,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Imports historical events from files. */
@@ -34,40 +32,22 @@ import picocli.CommandLine.Parameters;
       "  freshpipe backfill payments export.csv --time-zone Europe/Berlin --dry-run"
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
-public final class BackfillCommand implements Callable<Integer> {
-  @Mixin private ClientOptions options;
-  @Mixin private InputOptions inputOptions;
+public final class BackfillCommand extends ImportArguments implements Callable<Integer> {
 
   @Parameters(index = "0", paramLabel = "STREAM", description = "The stream's name.")
   private String stream;
 
-  @Parameters(
-      index = "1..*",
-      arity = "1..*",
-      paramLabel = "FILE",
-      description = "The files or dataset directories, imported in this order.")
-  private List<Path> files;
-
-  @Option(
-      names = "--dry-run",
-      description = "Checks every row against the stream, and writes nothing.")
-  private boolean isDryRun;
-
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    return importFiles(
-        options, inputOptions, files, isDryRun, catalog -> catalog.requireStream(stream));
+    return importFiles(this, catalog -> catalog.requireStream(stream));
   }
 
   /** Imports into the stream or table that {@code selectTarget} returns. Returns the exit code. */
-  static int importFiles(
-      ClientOptions options,
-      InputOptions inputOptions,
-      List<Path> files,
-      boolean isDryRun,
-      Function<Catalog, StreamSchema> selectTarget)
+  static int importFiles(ImportArguments arguments, Function<Catalog, StreamSchema> selectTarget)
       throws IOException, InterruptedException, ExecutionException {
-    List<Path> dataFiles = Datasets.listFiles(files);
+    ClientOptions options = arguments.options;
+    boolean isDryRun = arguments.isDryRun;
+    List<Path> dataFiles = Datasets.listFiles(arguments.files);
     ImportReport report;
     try (FreshpipeClient client = options.connectClient();
         ProgressLine progress = new ProgressLine(options.getErr())) {
@@ -75,7 +55,12 @@ public final class BackfillCommand implements Callable<Integer> {
       StreamSchema schema = selectTarget.apply(client.getRoutingTable().catalog());
       Backfill backfill = client.beginBackfill();
       HistoryId startId = client.getRoutingTable().history().getCurrentId();
-      new Importer(backfill, () -> refreshSchema(client, schema), inputOptions, report, isDryRun)
+      new Importer(
+              backfill,
+              () -> refreshSchema(client, schema),
+              arguments.inputOptions,
+              report,
+              isDryRun)
           .importFiles(dataFiles);
       requireRowsKept(client.getRoutingTable(), startId);
     }

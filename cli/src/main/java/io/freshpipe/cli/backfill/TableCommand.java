@@ -5,8 +5,6 @@ import io.freshpipe.cli.admin.ClientOptions;
 import io.freshpipe.cli.error.CommandException;
 import io.freshpipe.client.RowEncoder;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -38,32 +36,17 @@ public final class TableCommand {
       },
       footer = {"%nExamples:", "  freshpipe table load merchants merchants.csv"})
   @SuppressWarnings("NullAway.Init") // picocli sets the fields.
-  static final class Load implements Callable<Integer> {
-    @Mixin private ClientOptions options;
-    @Mixin private InputOptions inputOptions;
+  static final class Load extends ImportArguments implements Callable<Integer> {
 
     @Parameters(index = "0", paramLabel = "TABLE", description = "The table's name.")
     private String table;
-
-    @Parameters(
-        index = "1..*",
-        arity = "1..*",
-        paramLabel = "FILE",
-        description = "The files or dataset directories, loaded in this order.")
-    private List<Path> files;
-
-    @Option(
-        names = "--dry-run",
-        description = "Checks every row against the table, and writes nothing.")
-    private boolean isDryRun;
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
       if (!inputOptions.eventIdFields.isEmpty()) {
         throw new CommandException("rows have no event id; remove --event-id-from");
       }
-      return BackfillCommand.importFiles(
-          options, inputOptions, files, isDryRun, catalog -> catalog.requireTable(table));
+      return BackfillCommand.importFiles(this, catalog -> catalog.requireTable(table));
     }
   }
 

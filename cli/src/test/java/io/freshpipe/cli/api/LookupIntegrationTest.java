@@ -74,6 +74,31 @@ class LookupIntegrationTest extends SharedClusterTest {
   }
 
   @Test
+  void trainingRowMarksAFeatureWhoseWindowPrecedesItsLookup() throws Exception {
+    String stream =
+        "streams: {earlier: {retention: 1d, fields: {card: string}, keys: {card: card}}}";
+    fixture.runSuccessfully("apply", fixture.writeFile("earlier.yaml", stream), "--wait");
+    fixture.callRoute(1, "POST", "/v1/streams/earlier/events", formatEvent("a"));
+    applyPipeline("earlier");
+    fixture.callRoute(1, "POST", "/v1/streams/earlier/events", formatEvent("b"));
+    Path output = Path.of(fixture.writeFile("marked.jsonl", ""));
+    Files.delete(output);
+
+    fixture.runSuccessfully(
+        "training-set", "earlier", "--view", "earlier", "--output", output.toString());
+
+    assertThat(Files.readAllLines(output))
+        .hasSize(2)
+        .allMatch(
+            line ->
+                JsonMapper.shared()
+                    .readTree(line)
+                    .path("incomplete_features")
+                    .toString()
+                    .contains("earlier__french"));
+  }
+
+  @Test
   void backfillOfAnExportKeepsItsValuesAndFailures() throws Exception {
     applyPipeline("exported");
     applyPipeline("imported");

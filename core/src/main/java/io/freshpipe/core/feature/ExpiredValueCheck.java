@@ -93,6 +93,10 @@ public final class ExpiredValueCheck {
         incompleteFeatures.set(feature.featureIndex());
       }
     }
+    writeMarks(incompleteFeatures, features);
+  }
+
+  static void writeMarks(BitSet incompleteFeatures, ByteWriter features) {
     if (!incompleteFeatures.isEmpty()) {
       features.writeByte(ValueTag.INCOMPLETE_FEATURES);
       features.writeVarLong(incompleteFeatures.cardinality());

@@ -20,6 +20,9 @@ final class BlockBuilder {
   private ColumnBuilder[] columns = new ColumnBuilder[0];
   private final StringList keys;
   private final long[] eventHashes = new long[SegmentFormat.MAX_BLOCK_RECORDS];
+  private final long[] keyHashes = new long[SegmentFormat.MAX_BLOCK_RECORDS];
+  // The records whose key is their event id.
+  private int idKeyCount;
   private int recordCount;
   private long rawBytes;
   private long minTime;
@@ -63,11 +66,11 @@ final class BlockBuilder {
     int idStart = record.getEventIdStart();
     int idLength = record.getEventIdLength();
     columns[SegmentFormat.EVENT_ID_COLUMN].addString(idArray, idStart, idLength);
+    long idHash = EventFilter.hashBytes(idArray, idStart, idLength);
+    keyHashes[recordCount] = keyHash;
+    idKeyCount += idHash == keyHash ? 1 : 0;
     eventHashes[recordCount] =
-        EventFilter.hashEvent(
-            keyHash,
-            EventFilter.hashBytes(idArray, idStart, idLength),
-            EventFilter.truncateToSecond(time));
+        EventFilter.hashEvent(keyHash, idHash, EventFilter.truncateToSecond(time));
     addFields(record, fields, retainedFields);
     rawBytes += idLength + (long) RAW_BYTES_PER_VALUE * columns.length;
     runLength++;
@@ -87,6 +90,16 @@ final class BlockBuilder {
     return Arrays.copyOf(eventHashes, recordCount);
   }
 
+  /** Returns the hash of each record's key. Call it before {@link #finishBlock}. */
+  long[] copyKeyHashes() {
+    return Arrays.copyOf(keyHashes, recordCount);
+  }
+
+  /** Returns whether the block is full, and most of its keys are their records' event ids. */
+  boolean isFullOfIdKeys() {
+    return isFull() && 2 * idKeyCount > recordCount;
+  }
+
   /** Ends the block. Call {@link #clearColumns} before the next record. */
   BlockSummary finishBlock() {
     endRun();
@@ -104,6 +117,7 @@ final class BlockBuilder {
     }
     recordCount = 0;
     rawBytes = 0;
+    idKeyCount = 0;
     return summary;
   }
 

@@ -3,18 +3,27 @@ package io.freshpipe.core.history;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.protocol.ByteWriter;
+import java.util.stream.IntStream;
 
 /**
  * A Bloom filter of event identities: key, event id and the second of the event time. All bits of
  * an event lie in one checksummed page, so a probe needs one read. An event in a block that holds a
  * single key is added a second time with the block's index, which locates it among a hot key's
  * blocks.
+ *
+ * <p>If a section's keys are its event ids, its largest filter also has each key alone, for {@link
+ * StoredKeySearch}. Every page of such a filter has marker entries, which tell it from one without
+ * keys.
  */
 final class EventFilter {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
   private static final int MAX_PAGE_BYTES = 4096;
 
   private static final int PROBE_COUNT = 8;
+
+  /** Their 64 bits are set by chance in one of 10^19 half-full pages. */
+  private static final int KEY_MARKER_COUNT = 8;
+
   private static final long MULTIPLIER = 0xD1342543DE82EF95L;
 
   private final int pageCount;
@@ -55,6 +64,21 @@ final class EventFilter {
     return mayContain(page, 0, page.length, entryHash);
   }
 
+  /** Returns whether the filter of {@code page} has an entry for each key of its section. */
+  static boolean hasKeyMarkers(byte[] page) {
+    return IntStream.range(0, KEY_MARKER_COUNT)
+        .allMatch(marker -> mayContain(page, hashLocation(0, marker)));
+  }
+
+  /** Declares that every key of the section is added. */
+  void addKeyMarkers() {
+    for (int page = 0; page < pageCount; page++) {
+      for (int marker = 0; marker < KEY_MARKER_COUNT; marker++) {
+        setBits(page * pageBytes, hashLocation(0, marker));
+      }
+    }
+  }
+
   boolean mayContainEvent(long eventHash) {
     return mayContain(pages, selectPage(eventHash, pageCount) * pageBytes, pageBytes, eventHash);
   }
@@ -73,7 +97,10 @@ final class EventFilter {
   }
 
   void addEntry(long eventHash, long entryHash) {
-    int pageStart = selectPage(eventHash, pageCount) * pageBytes;
+    setBits(selectPage(eventHash, pageCount) * pageBytes, entryHash);
+  }
+
+  private void setBits(int pageStart, long entryHash) {
     int bitCount = (pageBytes - SegmentFormat.CHECKSUM_BYTES) * Byte.SIZE;
     long state = entryHash;
     for (int i = 0; i < PROBE_COUNT; i++) {

@@ -1,6 +1,8 @@
 package io.freshpipe.core.history;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -26,6 +28,9 @@ final class FilterEncoder {
   private final List<TimeRange> ranges = new ArrayList<>();
   private final List<EventFilter> filters = new ArrayList<>();
   private final List<FilterSummary> summaries = new ArrayList<>();
+  // For each block, or for none.
+  private final List<long[]> keyHashesByBlock = new ArrayList<>();
+  private int keyRangeIndex = -1;
   private long[] boundaries = new long[0];
   private long recordCount;
   private int measuredBlockCount;
@@ -41,6 +46,13 @@ final class FilterEncoder {
     long maxTime = Long.MIN_VALUE;
     long recordCount;
     long entryCount;
+  }
+
+  /** The first block decides whether the section's keys get entries. Call it before each block. */
+  void offerKeys(BlockBuilder block) {
+    if (blocks.isEmpty() ? block.isFullOfIdKeys() : !keyHashesByBlock.isEmpty()) {
+      keyHashesByBlock.add(block.copyKeyHashes());
+    }
   }
 
   void addBlock(long[] eventHashes, long[] eventTimes, boolean hasSingleKey) {
@@ -74,7 +86,7 @@ final class FilterEncoder {
       blocks.subList(measuredBlockCount, end).forEach(this::measureBlock);
       measuredBlockCount = end;
       if (end == blocks.size()) {
-        ranges.forEach(range -> filters.add(createFilter(range)));
+        createFilters();
       }
     } else if (filteredBlockCount < blocks.size()) {
       int end = Math.min(blocks.size(), filteredBlockCount + FILTERED_BLOCKS_PER_STEP);
@@ -97,12 +109,30 @@ final class FilterEncoder {
     }
   }
 
+  private void createFilters() {
+    if (!keyHashesByBlock.isEmpty()) {
+      keyRangeIndex =
+          ranges.indexOf(
+              Collections.max(ranges, Comparator.comparingLong(range -> range.recordCount)));
+      ranges.get(keyRangeIndex).entryCount += recordCount;
+    }
+    ranges.forEach(range -> filters.add(createFilter(range)));
+    if (keyRangeIndex >= 0) {
+      filters.get(keyRangeIndex).addKeyMarkers();
+    }
+  }
+
   private EventFilter createFilter(TimeRange range) {
     boolean isSparse = range.recordCount <= recordCount * FilterBoundaries.MAX_SPARSE_FRACTION;
     return new EventFilter(range.entryCount, isSparse ? SPARSE_BITS_PER_ENTRY : BITS_PER_ENTRY);
   }
 
   private void addToFilters(int blockIndex) {
+    if (keyRangeIndex >= 0) {
+      for (long keyHash : keyHashesByBlock.get(blockIndex)) {
+        filters.get(keyRangeIndex).addEntry(keyHash, keyHash);
+      }
+    }
     BlockEvents block = blocks.get(blockIndex);
     for (int i = 0; i < block.hashes.length; i++) {
       EventFilter filter = filters.get(findRangeIndex(block.times[i]));

@@ -73,6 +73,7 @@ final class SectionEncoder {
   }
 
   void encodeBlock() {
+    filterEncoder.offerKeys(block);
     long[] eventHashes = block.copyEventHashes();
     BlockSummary summary = block.finishBlock();
     long[] eventTimes = block.getColumns().get(SegmentFormat.TIME_COLUMN).numbers;

@@ -94,7 +94,7 @@ public final class SegmentRange {
   /** Returns those of {@code keys} that the whole segment has. Their section must exist. */
   public NavigableSet<byte[]> findStoredKeys(int streamId, int entityId, NavigableSet<byte[]> keys)
       throws IOException {
-    return KeySearch.findStoredKeys(
+    return StoredKeySearch.findStoredKeys(
         segment, Objects.requireNonNull(findSection(streamId, entityId)), keys);
   }
 

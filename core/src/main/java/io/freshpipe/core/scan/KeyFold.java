@@ -2,6 +2,7 @@ package io.freshpipe.core.scan;
 
 import io.freshpipe.core.expression.RowKeys;
 import io.freshpipe.core.feature.AnswerComposer;
+import io.freshpipe.core.feature.EarlierEventCheck;
 import io.freshpipe.core.feature.ExpiredValueCheck;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.serving.ComposerCompiler;
@@ -47,7 +48,8 @@ public final class KeyFold {
       AnswerComposer composer,
       List<ViewProgram> programs,
       List<GroupFold> groups,
-      ExpiredValueCheck expiredValues) {}
+      ExpiredValueCheck expiredValues,
+      EarlierEventCheck earlierEvents) {}
 
   private final Catalog catalog;
   private final List<View> views = new ArrayList<>();
@@ -85,7 +87,8 @@ public final class KeyFold {
                   .map(id -> Objects.requireNonNull(programs.get(id)))
                   .toList(),
               viewGroups,
-              new ExpiredValueCheck(entry, catalog)));
+              new ExpiredValueCheck(entry, catalog),
+              new EarlierEventCheck(entry, catalog)));
     }
     groups = List.copyOf(groupsById.values());
   }
@@ -144,7 +147,7 @@ public final class KeyFold {
   /** Returns each version's answer to a read with {@code arguments}. */
   public List<ScanRow.Answer> computeAnswers(byte[] key, ReadArguments arguments, Point point) {
     totalAnswerBytes = 0;
-    return views.stream().map(view -> computeAnswer(view, key, arguments, point)).toList();
+    return views.stream().map(view -> computeAnswer(view, key, arguments, point, false)).toList();
   }
 
   /** Returns each version's answer to a decision on {@code event}. */
@@ -161,7 +164,7 @@ public final class KeyFold {
                 view.definition(),
                 view.programs(),
                 catalog);
-        answers.add(computeAnswer(view, key, arguments, point));
+        answers.add(computeAnswer(view, key, arguments, point, true));
       } catch (EventArguments.ArgumentException e) {
         if (e.code != ErrorCode.NULL_GROUP) {
           throw new MalformedDataException(String.valueOf(e.getMessage()), e);
@@ -194,7 +197,7 @@ public final class KeyFold {
   }
 
   private ScanRow.Answer computeAnswer(
-      View view, byte[] key, ReadArguments arguments, Point point) {
+      View view, byte[] key, ReadArguments arguments, Point point, boolean isTrainingRow) {
     byte[] rowKey =
         view.definition().groupBy().isEmpty() ? key : RowKeys.encode(key, arguments.group());
     view.composer().beginPastAnswer(arguments);
@@ -219,6 +222,9 @@ public final class KeyFold {
                 (other, feature) -> findValueTime(view.groups().get(other), rowKey, point, feature),
                 groupFeatures,
                 groupStart);
+      }
+      if (isComplete && isTrainingRow) {
+        view.earlierEvents().markFeatures(index, point.evaluatedAt(), groupFeatures);
       }
     }
     if (!isComplete || groupFeatures.getSize() > WireCodec.MAX_FEATURE_BYTES) {

@@ -140,6 +140,18 @@ final class DirectedCluster implements AutoCloseable {
     assertThat(result.status()).as(result.message()).isEqualTo(AdminResult.Status.OK);
   }
 
+  /** Waits for version 1 of a view whose key is being added. */
+  void waitUntilRekeyed(String view) {
+    assertThat(
+            timeline.runUntil(
+                () ->
+                    cluster.getNewestMetadata().catalog().findView(view, 1).state()
+                        == ViewState.READY,
+                300 * Timeline.SECOND,
+                10 * Timeline.MILLISECOND))
+        .isTrue();
+  }
+
   void waitUntilReady(String view, int version) {
     waitUntil(
         () ->

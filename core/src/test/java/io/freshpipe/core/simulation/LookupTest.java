@@ -20,7 +20,6 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.protocol.Partitioner;
-import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -111,14 +110,7 @@ class LookupTest {
         views:
           device: {version: 1, entity: device, features: {fuel: {stream: payments, function: count, window: 1h, where: "category = 'fuel'"}}}
         """);
-    assertThat(
-            nodes.timeline.runUntil(
-                () ->
-                    nodes.cluster.getNewestMetadata().catalog().findView("device", 1).state()
-                        == ViewState.READY,
-                300 * SECOND,
-                10 * MILLISECOND))
-        .isTrue();
+    nodes.waitUntilRekeyed("device");
     nodes.runCommand(1, new AdminCommand.SplitPartitions(2 * PARTITION_COUNT));
     nodes.waitUntil(
         () -> nodes.cluster.getNewestMetadata().getSplit().parentCount() == 2 * PARTITION_COUNT);

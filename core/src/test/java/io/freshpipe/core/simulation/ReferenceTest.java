@@ -1,7 +1,5 @@
 package io.freshpipe.core.simulation;
 
-import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
-import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.DecisionContext;
@@ -20,7 +18,6 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.protocol.catalog.StreamSchema;
-import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.RoutingTable;
@@ -98,14 +95,7 @@ class ReferenceTest {
         streams: {reversals: {keys: {device: device}}}
         views: {device: {version: 1, entity: device, features: {changed: {stream: reversals, function: sum, value: change, window: 7d}}}}
         """);
-    assertThat(
-            nodes.timeline.runUntil(
-                () ->
-                    nodes.cluster.getNewestMetadata().catalog().findView("device", 1).state()
-                        == ViewState.READY,
-                300 * SECOND,
-                10 * MILLISECOND))
-        .isTrue();
+    nodes.waitUntilRekeyed("device");
     writeReversal(createReversal("new", -20));
     assertThat(readFeatures("device", "d").getValue("changed")).isEqualTo(-50L);
 

@@ -1,22 +1,30 @@
 package io.freshpipe.core.history;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 
-/** Finds which of some keys a section has, from its index and the key pages alone. */
-final class KeySearch {
-  private KeySearch() {}
+/** Finds which of some keys a section has, from its filter, its index and the key pages alone. */
+final class StoredKeySearch {
+  private StoredKeySearch() {}
 
   static NavigableSet<byte[]> findStoredKeys(
       Segment segment, SectionSummary section, NavigableSet<byte[]> keys) throws IOException {
     NavigableSet<byte[]> storedKeys = new TreeSet<>(Arrays::compareUnsigned);
     try (SegmentFile file = new SegmentFile(segment)) {
+      List<byte[]> candidates = filterKeys(file, section, keys);
+      if (candidates.isEmpty()) {
+        return storedKeys;
+      }
       BlockIndex index = file.readIndex(section);
       DecodedColumn column = null;
       int decodedIndex = -1;
-      for (byte[] key : keys) {
+      for (byte[] key : candidates) {
         int blockIndex = index.findFirstBlock(key);
         BlockIndex.Block block =
             blockIndex < index.blocks().size() ? index.blocks().get(blockIndex) : null;
@@ -38,6 +46,27 @@ final class KeySearch {
       }
     }
     return storedKeys;
+  }
+
+  /** Returns the keys that the section's filter does not exclude. */
+  static List<byte[]> filterKeys(
+      SegmentFile file, SectionSummary section, NavigableSet<byte[]> keys) throws IOException {
+    FilterSummary filter =
+        Collections.max(section.filters(), Comparator.comparingLong(FilterSummary::getSizeBytes));
+    List<byte[]> candidates = new ArrayList<>();
+    for (byte[] key : keys) {
+      long hash = EventFilter.hashBytes(key, 0, key.length);
+      byte[] page =
+          file.readFilterPages(filter, EventFilter.selectPage(hash, filter.pageCount()), 1)
+              .getFirst();
+      if (!EventFilter.hasKeyMarkers(page)) {
+        return List.copyOf(keys);
+      }
+      if (EventFilter.mayContain(page, hash)) {
+        candidates.add(key);
+      }
+    }
+    return candidates;
   }
 
   private static boolean containsKey(DecodedColumn keys, byte[] key) {
