@@ -40,6 +40,7 @@ Each entry records one decision or measurement as it was made: the problem, the 
 ## Pacing and the event loop
 
 - [One pacing interval](pacing-interval.md)
+- [The chain of a decision with `write`](decision-chain.md)
 - [Rounds of appends](append-rounds.md). *Superseded by [One pacing interval](pacing-interval.md).*
 - [Flushing for a decision](urgent-flushes.md). *Its intervals are superseded by [One pacing interval](pacing-interval.md).*
 - [The cost of a flush](cost-of-a-flush.md)
