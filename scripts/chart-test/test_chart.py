@@ -105,9 +105,12 @@ class ChartTest(unittest.TestCase):
 
     def install_release(self) -> None:
         self.run_init("--kubernetes=kestrel", "--namespace=fraud", "--nodes=3", "--partitions=8")
+        account_path = f"{self.kubelet.namespace_path}/serviceaccounts/default"
+        self.wait_for(partial(self.api.call_api, "GET", account_path), "the namespace has its account")
+        self.assertIn("has no volumes", self.run_helm("install", "--values=values.json", exit_code=1))
         self.run_helm("install", "--values=values.json", "--set=phase=format,nodeCount=3", "--wait", "--wait-for-jobs")
-        self.upgrade_release("phase=run")
-        self.wait_for_pods(3)
+        self.run_helm("upgrade", "--reuse-values", "--set=phase=run", "--wait")
+        self.assertEqual(self.count_ready_pods(), 3)
         self.run_client("apply", "pipeline.yaml", "--wait")
         zones = {pod: self.get_zone(self.get_pod(pod)) for pod in (1, 2, 3)}
         self.assertEqual(sorted(zones.values()), ["a", "b", "c"])

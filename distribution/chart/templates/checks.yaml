@@ -2,15 +2,20 @@
 {{- $name := .Release.Name }}
 {{- $namespace := .Release.Namespace }}
 {{- $phase := .Values.phase }}
+{{- $statefulSet := lookup "apps/v1" "StatefulSet" $namespace $name }}
+{{- $claimNames := list }}
+{{- range (lookup "v1" "PersistentVolumeClaim" $namespace "").items }}
+  {{- if regexMatch (printf "^data-%s-[0-9]+$" $name) .metadata.name }}
+    {{- $claimNames = append $claimNames .metadata.name }}
+  {{- end }}
+{{- end }}
 
 {{- if ne $phase "run" }}
-  {{- if lookup "apps/v1" "StatefulSet" $namespace $name }}
+  {{- if $statefulSet }}
     {{- fail (printf "phase=%s is refused, since the release %s is running; use phase=run" $phase $name) }}
   {{- end }}
-  {{- range (lookup "v1" "PersistentVolumeClaim" $namespace "").items }}
-    {{- if regexMatch (printf "^data-%s-[0-9]+$" $name) .metadata.name }}
-      {{- fail (printf "phase=%s is refused, since the volume %s exists; use phase=run, or uninstall the release and delete all of its volumes" $phase .metadata.name) }}
-    {{- end }}
+  {{- if $claimNames }}
+    {{- fail (printf "phase=%s is refused, since the volume %s exists; use phase=run, or uninstall the release and delete all of its volumes" $phase (first $claimNames)) }}
   {{- end }}
 {{- else }}
   {{- range (lookup "batch/v1" "Job" $namespace "").items }}
@@ -20,13 +25,17 @@
   {{- end }}
 {{- end }}
 
+{{- /* Every namespace of a real cluster has this account. */}}
 {{- if lookup "v1" "ServiceAccount" $namespace "default" }}
+  {{- if and (eq $phase "run") (not $statefulSet) (not $claimNames) }}
+    {{- fail (printf "phase=run is refused, since the release %s has no volumes; install it with phase=format or phase=restore first" $name) }}
+  {{- end }}
   {{- $secret := lookup "v1" "Secret" $namespace $name }}
   {{- if not $secret }}
     {{- fail (printf "the namespace %s has no Secret %s; run 'freshpipe init --kubernetes %s --namespace %s', and apply its secret.yaml" $namespace $name $name $namespace) }}
   {{- end }}
   {{- $nodeIds := (index $secret.data "pods.yaml" | b64dec | fromYaml).node_ids }}
-  {{- $running := dig "spec" "replicas" 0 (lookup "apps/v1" "StatefulSet" $namespace $name) | int }}
+  {{- $running := dig "spec" "replicas" 0 $statefulSet | int }}
   {{- range untilStep (add1 $running | int) (add1 .Values.nodeCount | int) 1 }}
     {{- if not (hasKey $nodeIds (toString .)) }}
       {{- fail (printf "the Secret has no node for the pod %s-%d; run 'freshpipe init add-node', and apply secret.yaml" $name .) }}
