@@ -1,5 +1,6 @@
 package io.freshpipe.server.disk;
 
+import io.freshpipe.server.process.Libc;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -31,31 +32,24 @@ final class PageCache {
       return;
     }
     try (Arena arena = Arena.ofConfined()) {
-      int descriptor = (int) Libc.OPEN.invokeExact(arena.allocateFrom(file.toString()), O_RDONLY);
+      int descriptor = (int) Functions.OPEN.invokeExact(arena.allocateFrom(file.toString()), O_RDONLY);
       if (descriptor >= 0) {
-        int _ = (int) Libc.FADVISE.invokeExact(descriptor, position, length, POSIX_FADV_DONTNEED);
-        int _ = (int) Libc.CLOSE.invokeExact(descriptor);
+        int _ = (int) Functions.FADVISE.invokeExact(descriptor, position, length, POSIX_FADV_DONTNEED);
+        int _ = (int) Functions.CLOSE.invokeExact(descriptor);
       }
     } catch (Throwable failure) {
       throw new IllegalStateException("cannot call posix_fadvise for " + file, failure);
     }
   }
 
-  private static final class Libc {
+  private static final class Functions {
     static final MethodHandle OPEN =
-        linkFunction(
+        Libc.linkFunction(
             "open",
             FunctionDescriptor.of(INT, ValueLayout.ADDRESS, INT),
             Linker.Option.firstVariadicArg(2));
     static final MethodHandle FADVISE =
-        linkFunction("posix_fadvise", FunctionDescriptor.of(INT, INT, LONG, LONG, INT));
-    static final MethodHandle CLOSE = linkFunction("close", FunctionDescriptor.of(INT, INT));
-
-    @SuppressWarnings("restricted")
-    private static MethodHandle linkFunction(
-        String name, FunctionDescriptor descriptor, Linker.Option... options) {
-      Linker linker = Linker.nativeLinker();
-      return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
-    }
+        Libc.linkFunction("posix_fadvise", FunctionDescriptor.of(INT, INT, LONG, LONG, INT));
+    static final MethodHandle CLOSE = Libc.linkFunction("close", FunctionDescriptor.of(INT, INT));
   }
 }

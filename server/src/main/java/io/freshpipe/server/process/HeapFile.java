@@ -1,5 +1,7 @@
 package io.freshpipe.server.process;
 
+import static io.freshpipe.server.process.PageCollapser.HUGE_PAGE_BYTES;
+
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -16,43 +18,49 @@ import org.jspecify.annotations.Nullable;
  * journal/heap-and-stalls.md.
  */
 final class HeapFile {
-  private static final long MAPPING_BYTES = 16 << 20;
-
   /** A safepoint may have to wait for the page faults of one load. */
   private static final long LOAD_BYTES = 128 << 10;
 
   private final FileChannel channel;
+  private final PageCollapser collapser;
   private long touchedBytes;
 
-  private HeapFile(FileChannel channel, long touchedBytes) {
-    this.channel = channel;
-    this.touchedBytes = touchedBytes;
+  private HeapFile(Path descriptor) throws IOException {
+    channel = FileChannel.open(descriptor);
+    collapser = new PageCollapser(Integer.parseInt(descriptor.getFileName().toString()));
   }
 
   /** Opens this process's file for good, or returns null under another collector. */
-  static @Nullable HeapFile tryOpenFile(long touchedBytes) throws IOException {
+  static @Nullable HeapFile tryOpenFile() throws IOException {
     try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
       for (Path descriptor : descriptors) {
         if (isHeapDescriptor(descriptor)) {
-          return new HeapFile(FileChannel.open(descriptor), touchedBytes);
+          return new HeapFile(descriptor);
         }
       }
     }
     return null;
   }
 
-  /** Allocates the pages of the first {@code byteCount} bytes, which takes about 2 s a GiB. */
+  /**
+   * Allocates the pages of the first {@code byteCount} bytes, which takes 1 to 3 s a GiB. They are
+   * huge if the kernel has such pages.
+   */
   void touchPages(long byteCount) throws IOException {
-    while (touchedBytes < byteCount) {
-      long length = Math.min(MAPPING_BYTES, byteCount - touchedBytes);
-      try (Arena arena = Arena.ofConfined()) {
-        MemorySegment pages =
-            channel.map(FileChannel.MapMode.READ_ONLY, touchedBytes, length, arena);
-        for (long offset = 0; offset < length; offset += LOAD_BYTES) {
-          pages.asSlice(offset, Math.min(LOAD_BYTES, length - offset)).load();
-        }
+    for (; touchedBytes + HUGE_PAGE_BYTES <= byteCount; touchedBytes += HUGE_PAGE_BYTES) {
+      if (!collapser.tryCollapsePage(touchedBytes)) {
+        touchSmallPages();
       }
-      touchedBytes += length;
+    }
+  }
+
+  private void touchSmallPages() throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment pages =
+          channel.map(FileChannel.MapMode.READ_ONLY, touchedBytes, HUGE_PAGE_BYTES, arena);
+      for (long offset = 0; offset < HUGE_PAGE_BYTES; offset += LOAD_BYTES) {
+        pages.asSlice(offset, LOAD_BYTES).load();
+      }
     }
   }
 

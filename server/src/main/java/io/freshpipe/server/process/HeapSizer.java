@@ -47,7 +47,7 @@ public final class HeapSizer implements Runnable {
     initialLimitBytes = Math.max(minLimitBytes, (long) (initialBytes * LIMIT_PER_TOUCHED_BYTE));
     limitBytes = initialLimitBytes;
     try {
-      heapFile = HeapFile.tryOpenFile(initialBytes);
+      heapFile = HeapFile.tryOpenFile();
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot list the process's file descriptors", exception);
     }

@@ -99,14 +99,11 @@ public enum ThreadPriority {
   }
 
   /** Makes a system call. The C library wraps these only from glibc 2.41. */
-  @SuppressWarnings("restricted")
   private static long callKernel(
       long number, long threadId, MemorySegment attributes, long thirdArgument) {
-    Linker linker = Linker.nativeLinker();
     ValueLayout word = ValueLayout.JAVA_LONG;
     MethodHandle syscall =
-        linker.downcallHandle(
-            linker.defaultLookup().findOrThrow("syscall"),
+        Libc.linkFunction("syscall",
             FunctionDescriptor.of(word, word, word, ValueLayout.ADDRESS, word, word),
             Linker.Option.firstVariadicArg(1));
     try {
