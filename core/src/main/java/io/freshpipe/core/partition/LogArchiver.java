@@ -112,6 +112,7 @@ final class LogArchiver {
       }
     } else if (committedMark.index() > sealedMark.index()
         && (isUrgent || isFull || uncopiedMark != null)
+        && (!hasFailed || host.getLimits().canRetrySeal(nowNanos))
         && host.getLimits().canStartSeal()) {
       // With the leader's boundary, the next seal can be a copy again.
       startSeal(uncopiedMark == null || isUrgent ? committedMark : uncopiedMark);
@@ -271,6 +272,7 @@ final class LogArchiver {
     uncopiedMark = null;
     sealDeadlineNanos = 0;
     hasFailed = false;
+    host.getLimits().recordSealResult(false, sealedNanos);
     log.updateHistoryContext();
   }
 
@@ -302,6 +304,7 @@ final class LogArchiver {
                     failure.toString());
               }
               hasFailed = true;
+              host.getLimits().recordSealResult(true, host.getNowNanos());
               if (sealingIndex == mark.index()) {
                 endSeal();
               }

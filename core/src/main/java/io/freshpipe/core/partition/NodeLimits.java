@@ -18,6 +18,8 @@ public final class NodeLimits {
   final RecentIdPacer idPacer;
   final AtomicInteger activeSealCount = new AtomicInteger();
   final int maxSealCount;
+  // No failed seal is repeated before this time.
+  volatile long sealRetryNanos = Long.MIN_VALUE;
   private volatile @Nullable Throttle lastThrottle;
 
   private record Throttle(String reason, long nanos) {}

@@ -6,6 +6,7 @@ import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.core.runtime.ShardWeight;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ public final class ResourceLimits {
 
   private static final long MAX_BACKFILL_WAL_BACKLOG_BYTES = 2 << 20;
   private static final long BACKFILL_DISK_RESERVE_BYTES = 2L << 30;
+  private static final long SEAL_RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final long tailLimitBytes;
   private final long walLimitBytes;
@@ -137,6 +139,18 @@ public final class ResourceLimits {
   boolean canStartSeal() {
     return node.activeSealCount.get()
         < node.maxSealCount * (getTailBytes() > tailLimitBytes / 2 ? 2 : 1);
+  }
+
+  /**
+   * Returns whether a partition may repeat its failed seal. A full disk fails all seals, each after
+   * its encoding, so the node's partitions take turns until one succeeds.
+   */
+  boolean canRetrySeal(long nowNanos) {
+    return nowNanos >= node.sealRetryNanos;
+  }
+
+  void recordSealResult(boolean hasFailed, long nowNanos) {
+    node.sealRetryNanos = hasFailed ? nowNanos + SEAL_RETRY_INTERVAL_NANOS : Long.MIN_VALUE;
   }
 
   /** Returns whether {@link RecentEntries} may keep entries that are in history. */

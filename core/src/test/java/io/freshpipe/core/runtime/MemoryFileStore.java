@@ -22,6 +22,7 @@ public final class MemoryFileStore implements FileStore {
   private long usedBytes;
   private long reserveBytes;
   private long readCount;
+  private long writerCount;
   private long readBytes;
   private long writtenBytes;
   private int openHandleCount;
@@ -73,6 +74,11 @@ public final class MemoryFileStore implements FileStore {
 
   public synchronized long getReadCount() {
     return readCount;
+  }
+
+  /** Returns how many files were begun, published or not. */
+  public synchronized long getWriterCount() {
+    return writerCount;
   }
 
   public synchronized long getReadBytes() {
@@ -230,6 +236,7 @@ public final class MemoryFileStore implements FileStore {
     private final ByteWriter contents = new ByteWriter();
 
     MemoryWriter(String name, LongSupplier freeBytes) {
+      writerCount++;
       this.freeBytes = freeBytes;
       this.name = name;
     }
