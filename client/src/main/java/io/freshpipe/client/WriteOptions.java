@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param sendTimes by event index, when a producer sent an event that was stored elsewhere since,
  *     or 0 for now. A resend with another event time must be sent within 2 minutes of the first
  *     copy.
+ * @param isUrgent whether the records skip the linger and a busy node's pacing. That costs the
+ *     nodes more flushes, so it suits only a producer that has more to send once they are answered.
  */
 public record WriteOptions(
     Duration timeout,
@@ -22,7 +24,8 @@ public record WriteOptions(
     boolean rejectsWholeBatch,
     @Nullable KeyListener keyListener,
     @Nullable Object producer,
-    @Nullable IntToLongFunction sendTimes) {
+    @Nullable IntToLongFunction sendTimes,
+    boolean isUrgent) {
   /** The timeout leaves 10 s of the 2 minutes in which a resend may carry a new event time. */
   public static final WriteOptions DEFAULT = new WriteOptions(Duration.ofSeconds(110), null, false);
 
@@ -51,28 +54,43 @@ public record WriteOptions(
     this(timeout, session, rejectsWholeBatch, keyListener, producer, null);
   }
 
+  public WriteOptions(
+      Duration timeout,
+      @Nullable Session session,
+      boolean rejectsWholeBatch,
+      @Nullable KeyListener keyListener,
+      @Nullable Object producer,
+      @Nullable IntToLongFunction sendTimes) {
+    this(timeout, session, rejectsWholeBatch, keyListener, producer, sendTimes, false);
+  }
+
+  public WriteOptions withUrgency() {
+    return new WriteOptions(
+        timeout, session, rejectsWholeBatch, keyListener, producer, sendTimes, true);
+  }
+
   public WriteOptions withSendTimes(IntToLongFunction newSendTimes) {
     return new WriteOptions(
-        timeout, session, rejectsWholeBatch, keyListener, producer, newSendTimes);
+        timeout, session, rejectsWholeBatch, keyListener, producer, newSendTimes, isUrgent);
   }
 
   public WriteOptions withTimeout(Duration newTimeout) {
     return new WriteOptions(
-        newTimeout, session, rejectsWholeBatch, keyListener, producer, sendTimes);
+        newTimeout, session, rejectsWholeBatch, keyListener, producer, sendTimes, isUrgent);
   }
 
   public WriteOptions withSession(Session newSession) {
     return new WriteOptions(
-        timeout, newSession, rejectsWholeBatch, keyListener, producer, sendTimes);
+        timeout, newSession, rejectsWholeBatch, keyListener, producer, sendTimes, isUrgent);
   }
 
   public WriteOptions withWholeBatchRejection() {
-    return new WriteOptions(timeout, session, true, keyListener, producer, sendTimes);
+    return new WriteOptions(timeout, session, true, keyListener, producer, sendTimes, isUrgent);
   }
 
   public WriteOptions withProducer(Object newProducer) {
     return new WriteOptions(
-        timeout, session, rejectsWholeBatch, keyListener, newProducer, sendTimes);
+        timeout, session, rejectsWholeBatch, keyListener, newProducer, sendTimes, isUrgent);
   }
 
   /** Adds a listener, which runs after any earlier one. */
@@ -98,6 +116,7 @@ public record WriteOptions(
               }
             },
         producer,
-        sendTimes);
+        sendTimes,
+        isUrgent);
   }
 }

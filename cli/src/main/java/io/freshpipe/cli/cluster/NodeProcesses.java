@@ -27,8 +27,11 @@ final class NodeProcesses {
   private static final long SMALL_HEAP_BYTES = 256L << 20;
   private static final long INITIAL_HEAP_BYTES_PER_CPU = 768L << 20;
 
-  /** The limit in node-jvm.options. Recent ids take 40% of the heap, which limits the event rate. */
+  /**
+   * The limit in node-jvm.options. Recent ids take 40% of the heap, which limits the event rate.
+   */
   private static final long MAX_HEAP_BYTES = 24L << 30;
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final int PROGRESS_SAMPLE_COUNT = 10;
 

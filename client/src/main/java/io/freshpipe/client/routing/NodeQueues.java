@@ -66,6 +66,7 @@ final class NodeQueues {
     private boolean isFrameUnanswered;
     private boolean isReady;
     private boolean hasFilledWindow;
+    private boolean isUrgent;
     // When readyWriters last ceased to be empty.
     private long readySince;
     // A frame should leave a multiple of appendIntervalNanos after appendOrigin.
@@ -91,6 +92,14 @@ final class NodeQueues {
         if (inFlightBytes < targetNodeBytes || !readyWriters.contains(writer)) {
           readyWriters.add(writer);
         }
+        scheduleFlush();
+      }
+    }
+
+    /** Sends the next frame without a linger. */
+    void requestUrgentFrame() {
+      if (!isUrgent) {
+        isUrgent = true;
         scheduleFlush();
       }
     }
@@ -138,7 +147,7 @@ final class NodeQueues {
 
     /** An aligned frame leaves early, rather than after the next round of frames. */
     private boolean isDue(long now) {
-      return computeDueTime() <= (hasAppendRounds() ? now + ROUND_INTERVAL_NANOS : now);
+      return isUrgent || computeDueTime() <= (hasAppendRounds() ? now + ROUND_INTERVAL_NANOS : now);
     }
 
     private void scheduleFlush() {
@@ -147,7 +156,8 @@ final class NodeQueues {
           isReady = true;
           readyQueues.add(this);
         }
-        roundTimer.scheduleNoLaterThan(Math.max(nextRoundAt, computeDueTime()));
+        roundTimer.scheduleNoLaterThan(
+            isUrgent ? context.scheduler().getNow() : Math.max(nextRoundAt, computeDueTime()));
       }
     }
 
@@ -161,6 +171,7 @@ final class NodeQueues {
     }
 
     private void flush(long now) {
+      isUrgent = false;
       // Forming a batch can complete a call, whose callback may add a writer.
       while (!readyWriters.isEmpty() && inFlightBytes < targetNodeBytes) {
         PartitionWriter writer = readyWriters.remove();

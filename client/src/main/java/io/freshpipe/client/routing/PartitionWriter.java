@@ -97,6 +97,7 @@ final class PartitionWriter {
   private int maxBatchRecords;
   private int maxBacklogRecords;
   private @Nullable Batch batch;
+  private @Nullable PendingRecord lastUrgentRecord;
   private String lastError = NO_RESPONSE;
 
   /** What the concurrent writers of a partition have last learned. */
@@ -270,7 +271,19 @@ final class PartitionWriter {
 
   void addRecord(PendingRecord record) {
     queuedRecords.add(record);
+    lastUrgentRecord = record.isUrgent() ? record : lastUrgentRecord;
     activateWriter();
+    if (record.isUrgent() && nodeQueue != null) {
+      nodeQueue.requestUrgentFrame();
+    }
+  }
+
+  /** Returns whether an urgent record waits for the current or the next batch. */
+  private boolean hasUrgentRecord() {
+    if (lastUrgentRecord != null && lastUrgentRecord.isSettled()) {
+      lastUrgentRecord = null;
+    }
+    return lastUrgentRecord != null;
   }
 
   /** Moves all records to {@code records}. The answer to the batch in flight is then ignored. */
@@ -502,7 +515,8 @@ final class PartitionWriter {
                     profile.isDecision(),
                     minBacklogCount,
                     sentBatch.origins,
-                    sentBatch.sendTimes),
+                    sentBatch.sendTimes,
+                    hasUrgentRecord()),
             handler);
   }
 
@@ -596,6 +610,7 @@ final class PartitionWriter {
     } else {
       resetBatchLimit();
       nodeQueue = null;
+      lastUrgentRecord = null;
     }
   }
 
@@ -624,6 +639,9 @@ final class PartitionWriter {
       int hopId = batch == null ? router.selectFirstHop(nodeId) : nodeId;
       NodeQueue queue = router.getNodeQueues().getQueue(hopId);
       queue.addWriter(this);
+      if (hasUrgentRecord()) {
+        queue.requestUrgentFrame();
+      }
       pacingDelayNanos = queue.computePacingDelayNanos();
     }
     if (route.forwarderId != NodeAddress.NO_NODE) {

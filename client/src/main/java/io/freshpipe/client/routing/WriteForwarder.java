@@ -35,7 +35,7 @@ final class WriteForwarder {
     }
     Endpoint leader = context.pool().getEndpoint(write.targetNodeId(), write.backfill());
     Executor sender =
-        RelayGroups.usesRelays(context.routing()) && !write.isDecision()
+        RelayGroups.usesRelays(context.routing()) && !write.needsUrgentFlush()
             ? this::holdSend
             : Runnable::run;
     Consumer<Response> handler =

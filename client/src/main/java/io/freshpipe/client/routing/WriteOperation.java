@@ -123,6 +123,10 @@ final class WriteOperation {
       return options.producer();
     }
 
+    boolean isUrgent() {
+      return options.isUrgent();
+    }
+
     boolean isProvisional() {
       return event.isProvisional();
     }

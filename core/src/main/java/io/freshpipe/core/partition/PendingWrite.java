@@ -107,7 +107,7 @@ final class PendingWrite {
   void sendAcknowledgment(PartitionHost host) {
     recordWait(Wait.COMMIT, host);
     boolean awaitsRounds =
-        !request.backfill() && !request.isDecision() && request.minBacklogCount() == 0;
+        !request.backfill() && !request.needsUrgentFlush() && request.minBacklogCount() == 0;
     reply.accept(
         new Response.Written(
             request.requestId(),

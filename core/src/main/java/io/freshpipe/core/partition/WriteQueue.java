@@ -172,7 +172,7 @@ final class WriteQueue {
     if (write.request.minBacklogCount() == 0) {
       host.getBacklogScheduler().countCurrentRecords(write.recordCount);
     }
-    if (write.request.isDecision()) {
+    if (write.request.needsUrgentFlush()) {
       host.scheduleUrgentAppend(appendTask, log.getGroup().getHostPeerIds());
     } else if (stagedWrites.isEmpty()) {
       host.scheduleAppend(appendTask);

@@ -165,6 +165,9 @@ final class WriteValidator {
       waiting.addLast(write);
       log.getGroup().requestProof();
       log.requestTicks();
+      if (write.request.needsUrgentFlush()) {
+        host.scheduleUrgentAppend(() -> {}, log.getGroup().getHostPeerIds());
+      }
     } else {
       nextStage.accept(write);
     }

@@ -72,6 +72,22 @@ final class PacingTest {
   }
 
   @Test
+  void urgentWritesWaitForNoRoundOrRegularFlush() {
+    startCluster(3, 6);
+    setLoopLoads(1);
+    writeForOneSecond();
+    test.timeline.runFor(2 * MAX_INTERVAL_NANOS);
+
+    for (int i = 0; i < 40; i++) {
+      List<WriteResult> results =
+          test.startWrite(
+              client, "payments", List.of(createPayment()), WriteOptions.DEFAULT.withUrgency());
+      test.timeline.runFor(37 * MILLISECOND);
+      assertThat(results).singleElement().matches(WriteResult::isAcknowledged);
+    }
+  }
+
+  @Test
   void producersOfALargeClusterLingerAsLong() {
     startCluster(15, 15);
     setLoopLoads(1);

@@ -47,6 +47,7 @@ public sealed interface Request {
    * @param origins one for each record if they are a rekey's copies, which are admitted as
    *     backfill; otherwise empty
    * @param sendTimes empty, or for each record when its producer sent it to a topic, or 0 for now
+   * @param isUrgent whether the producer can send nothing more until the acknowledgment
    */
   record Write(
       long requestId,
@@ -63,7 +64,8 @@ public sealed interface Request {
       boolean isDecision,
       int minBacklogCount,
       List<RecordOrigin> origins,
-      List<Long> sendTimes)
+      List<Long> sendTimes,
+      boolean isUrgent)
       implements Request {
     public static final long MAX_BACKLOG_WAIT_NANOS = 100_000_000;
 
@@ -97,7 +99,8 @@ public sealed interface Request {
           isDecision,
           minBacklogCount,
           origins,
-          List.of());
+          List.of(),
+          false);
     }
 
     public Write(
@@ -175,6 +178,11 @@ public sealed interface Request {
       return recordIndex < sendTimes.size() ? sendTimes.get(recordIndex) : 0;
     }
 
+    /** Returns whether the write waits for no round or regular flush. */
+    public boolean needsUrgentFlush() {
+      return isDecision || isUrgent;
+    }
+
     public boolean hasCopies() {
       return !origins.isEmpty();
     }
@@ -203,7 +211,8 @@ public sealed interface Request {
           isDecision,
           minBacklogCount,
           origins,
-          sendTimes);
+          sendTimes,
+          isUrgent);
     }
   }
 

@@ -80,6 +80,7 @@ public final class WireCodec {
   private static final int WRITE_BACKLOG_TAG = 7;
   private static final int WRITE_ORIGINS_TAG = 9;
   private static final int WRITE_SEND_TIMES_TAG = 10;
+  private static final int WRITE_URGENT_TAG = 11;
   private static final int READ_EVENT_TAG = 4;
   private static final int READ_RANK_TAG = 5;
   private static final int READ_TIMEOUT_TAG = 6;
@@ -173,6 +174,9 @@ public final class WireCodec {
       if (!write.sendTimes().isEmpty()) {
         writer.writeField(
             WRITE_SEND_TIMES_TAG, () -> writer.writeList(write.sendTimes(), writer::writeVarLong));
+      }
+      if (write.isUrgent()) {
+        writer.writeField(WRITE_URGENT_TAG, () -> {});
       }
     } else if (request instanceof Request.ReportSource report) {
       writeHeader(REPORT_SOURCE, report.requestId(), writer);
@@ -292,7 +296,8 @@ public final class WireCodec {
                   : List.of(),
               seekField.test(WRITE_SEND_TIMES_TAG)
                   ? reader.readList(reader::readVarLong)
-                  : List.of());
+                  : List.of(),
+              seekField.test(WRITE_URGENT_TAG));
       case INSPECT -> new Request.Inspect(requestId, reader.readVarInt());
       case REPORT_SOURCE -> readSourceReport(requestId, reader, seekField);
       case LIST_REJECTED ->

@@ -65,7 +65,8 @@ class WireCodecTest {
                 List.of(
                     new RecordOrigin(RecordKind.EVENT, false, 11, 12),
                     new RecordOrigin(RecordKind.RETRY_ALIAS, true, 0, RecordTimes.NO_ORDER_CAP)),
-                List.of(0L, 1_800_000_000_000L)),
+                List.of(0L, 1_800_000_000_000L),
+                true),
             new Request.GetRouting(1, 4, new HistoryId(3, -9)),
             new Request.Write(2, 3, 4, new HistoryId(3, -9), false, new byte[] {5}, true, true),
             new Request.Read(6, 7, "view", 8, new byte[] {9}, 10, true, 11),

@@ -32,9 +32,11 @@ final class PageCache {
       return;
     }
     try (Arena arena = Arena.ofConfined()) {
-      int descriptor = (int) Functions.OPEN.invokeExact(arena.allocateFrom(file.toString()), O_RDONLY);
+      int descriptor =
+          (int) Functions.OPEN.invokeExact(arena.allocateFrom(file.toString()), O_RDONLY);
       if (descriptor >= 0) {
-        int _ = (int) Functions.FADVISE.invokeExact(descriptor, position, length, POSIX_FADV_DONTNEED);
+        int _ =
+            (int) Functions.FADVISE.invokeExact(descriptor, position, length, POSIX_FADV_DONTNEED);
         int _ = (int) Functions.CLOSE.invokeExact(descriptor);
       }
     } catch (Throwable failure) {

@@ -54,8 +54,7 @@ public record ClientBackend(
     implements KafkaBackend {
   private static final long CONFIRMATION_TIMEOUT_MILLIS = 1000;
   private static final long VERSION_POLL_MILLIS = 10;
-  private static final WriteOptions WRITE_OPTIONS =
-      WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(5));
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
 
   public ClientBackend(
       int nodeId,
@@ -73,7 +72,7 @@ public record ClientBackend(
         metrics,
         memory,
         decoder,
-        new WriteAdmission(WRITE_OPTIONS.timeout()),
+        new WriteAdmission(WRITE_TIMEOUT),
         new ConcurrentHashMap<>());
   }
 
@@ -160,7 +159,7 @@ public record ClientBackend(
                   }
                 });
     return result.completeOnTimeout(
-        OptionalLong.empty(), WRITE_OPTIONS.timeout().toMillis(), TimeUnit.MILLISECONDS);
+        OptionalLong.empty(), WRITE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   private void completeAfterRefresh(CompletableFuture<OptionalLong> result) {
@@ -212,10 +211,9 @@ public record ClientBackend(
 
   @Override
   public CompletableFuture<List<WriteResult>> writeEvents(
-      String producer, List<EncodedEvent> events, boolean rejectsWholeBatch) {
+      String producer, List<EncodedEvent> events, boolean rejectsWholeBatch, boolean isUrgent) {
     WriteOptions options =
-        (rejectsWholeBatch ? WRITE_OPTIONS.withWholeBatchRejection() : WRITE_OPTIONS)
-            .withProducer(producer);
+        new WriteOptions(WRITE_TIMEOUT, null, rejectsWholeBatch, null, producer, null, isUrgent);
     int byteCount = 0;
     for (EncodedEvent event : events) {
       for (EncodedEvent.KeyRecord record : event.getRecords()) {

@@ -61,7 +61,7 @@ public interface KafkaBackend {
    * one invalid event rejects all before any is sent.
    */
   CompletableFuture<List<WriteResult>> writeEvents(
-      String producer, List<EncodedEvent> events, boolean rejectsWholeBatch);
+      String producer, List<EncodedEvent> events, boolean rejectsWholeBatch, boolean isUrgent);
 
   /** Advances a sequence on a quorum of nodes, or reads it if {@code position} is unknown. */
   CompletableFuture<SequenceQuorum.Result> advanceSequence(ProducerSequence sequence, int position);

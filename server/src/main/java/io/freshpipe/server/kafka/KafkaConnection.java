@@ -50,7 +50,7 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation closes the channel.
 final class KafkaConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaConnection.class);
-  private static final long PERMIT_RETRY_MILLIS = 5;
+  private static final long PERMIT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final int MAX_REGISTRATION_ATTEMPTS = 10;
   private static final long REGISTRATION_TIMEOUT_MILLIS = 500;
 
@@ -64,10 +64,11 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
   private final MetadataHandler metadataHandler;
   private final ProduceHandler produceHandler;
   private final Deque<QueuedRequest> queue = new ArrayDeque<>();
+  private final ProducerWindow window = new ProducerWindow();
   private int heldBytes;
   private int unauthenticatedRequestCount;
   private boolean isOperationRunning;
-  private boolean isPermitRetryScheduled;
+  private boolean isRetryScheduled;
   private boolean isClosing;
   private boolean isJavaClient;
   private boolean isLibrdkafka;
@@ -170,7 +171,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     }
     try {
       readRequests();
-      if (canStartOperation()) {
+      if (canStartOperation() && !awaitsRefill()) {
         startOperation();
       }
     } catch (RuntimeException e) {
@@ -183,18 +184,35 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     } else if (needsInput) {
       frameReader.discardInput();
     }
-    if (frameReader.isWaitingForPermits() && !isPermitRetryScheduled) {
-      isPermitRetryScheduled = true;
+    if (frameReader.isWaitingForPermits()) {
+      scheduleRetry(PERMIT_RETRY_NANOS);
+    }
+  }
+
+  private void scheduleRetry(long delayNanos) {
+    if (!isRetryScheduled) {
+      isRetryScheduled = true;
       channel
           .eventLoop()
           .schedule(
               () -> {
-                isPermitRetryScheduled = false;
+                isRetryScheduled = false;
                 processInput();
               },
-              PERMIT_RETRY_MILLIS,
-              TimeUnit.MILLISECONDS);
+              delayNanos,
+              TimeUnit.NANOSECONDS);
     }
+  }
+
+  /**
+   * Otherwise a window would stay divided between two writes, each of which waits for the other.
+   */
+  private boolean awaitsRefill() {
+    long waitNanos = window.computeRefillWaitNanos(queue.size(), System.nanoTime());
+    if (waitNanos > 0) {
+      scheduleRetry(waitNanos);
+    }
+    return waitNanos > 0;
   }
 
   private void readRequests() {
@@ -239,6 +257,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         return;
       }
       produceHandler.setProducer(producer);
+      produceHandler.setUrgent(window.isLimiting());
       outcome =
           produceHandler.writeRequests(
               Objects.requireNonNullElse(first.header().clientId(), ""),
@@ -366,6 +385,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
               failure instanceof CompletionException ? failure.getCause() : failure));
       return;
     }
+    window.recordUnansweredRequests(queue.size(), heldBytes, System.nanoTime());
     try {
       outcome.responses().forEach(this::answerOldestRequest);
     } catch (RuntimeException e) {

@@ -52,6 +52,7 @@ final class ProduceHandler {
   private final Map<TopicKey, List<Integer>> acceptedSchemaIds = new HashMap<>();
   private @Nullable Attempt runningAttempt;
   private Principal producer = Principal.LOCAL;
+  private boolean isUrgent;
   private long writeStartNanos;
   private long lastRunningMillis;
   private boolean hasPaused;
@@ -69,6 +70,11 @@ final class ProduceHandler {
   /** Sets whose names limit the topics of the next writes. */
   void setProducer(Principal newProducer) {
     producer = newProducer;
+  }
+
+  /** Sets whether the next writes skip the pacing of the nodes. */
+  void setUrgent(boolean newIsUrgent) {
+    isUrgent = newIsUrgent;
   }
 
   /** Writes a non-empty prefix of {@code requests}. */
@@ -269,7 +275,8 @@ final class ProduceHandler {
           .writeEvents(
               remoteHost + "/" + clientId,
               events,
-              admittedBatches.stream().anyMatch(batch -> batch.getSchema().rejectsInvalidBatch()))
+              admittedBatches.stream().anyMatch(batch -> batch.getSchema().rejectsInvalidBatch()),
+              isUrgent)
           .thenComposeAsync(
               results -> {
                 WriteResult failure =

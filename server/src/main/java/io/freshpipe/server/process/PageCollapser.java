@@ -67,7 +67,8 @@ final class PageCollapser {
       throw new IllegalStateException("cannot call mmap", failure);
     }
     if (start == MAP_FAILED) {
-      throw new IllegalStateException("cannot map " + length + " bytes of descriptor " + descriptor);
+      throw new IllegalStateException(
+          "cannot map " + length + " bytes of descriptor " + descriptor);
     }
     return start;
   }

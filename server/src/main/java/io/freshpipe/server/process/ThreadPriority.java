@@ -103,7 +103,8 @@ public enum ThreadPriority {
       long number, long threadId, MemorySegment attributes, long thirdArgument) {
     ValueLayout word = ValueLayout.JAVA_LONG;
     MethodHandle syscall =
-        Libc.linkFunction("syscall",
+        Libc.linkFunction(
+            "syscall",
             FunctionDescriptor.of(word, word, word, ValueLayout.ADDRESS, word, word),
             Linker.Option.firstVariadicArg(1));
     try {

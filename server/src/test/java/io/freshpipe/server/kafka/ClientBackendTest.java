@@ -44,10 +44,10 @@ final class ClientBackendTest {
               admission,
               Map.of());
 
-      var _ = backend.writeEvents("producer", Collections.nCopies(10_000, event), false);
+      var _ = backend.writeEvents("producer", Collections.nCopies(10_000, event), false, false);
       assertThat(getBufferedBytes(client)).isZero();
 
-      var _ = backend.writeEvents("producer", Collections.nCopies(1, event), false);
+      var _ = backend.writeEvents("producer", Collections.nCopies(1, event), false, false);
       long eventBytes = getBufferedBytes(client);
       assertThat(eventBytes).isPositive();
 

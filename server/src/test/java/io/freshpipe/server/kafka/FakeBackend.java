@@ -67,6 +67,7 @@ final class FakeBackend implements KafkaBackend {
           1);
 
   final Set<Integer> unreachableNodeIds = ConcurrentHashMap.newKeySet();
+  final AtomicInteger urgentWriteCount = new AtomicInteger();
   final AtomicInteger writeCount = new AtomicInteger();
   final List<BlockedProducer> blockedProducers = new CopyOnWriteArrayList<>();
 
@@ -159,7 +160,8 @@ final class FakeBackend implements KafkaBackend {
 
   @Override
   public CompletableFuture<List<WriteResult>> writeEvents(
-      String producer, List<EncodedEvent> events, boolean rejectsWholeBatch) {
+      String producer, List<EncodedEvent> events, boolean rejectsWholeBatch, boolean isUrgent) {
+    urgentWriteCount.addAndGet(isUrgent ? 1 : 0);
     int writeNumber = writeCount.incrementAndGet();
     return writeGate.thenApply(
         _ -> Collections.nCopies(events.size(), storeEvents(writeNumber, events)));

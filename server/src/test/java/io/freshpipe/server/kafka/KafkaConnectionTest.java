@@ -52,6 +52,25 @@ class KafkaConnectionTest {
     assertThat(backend.getStoredIds()).containsExactly("running");
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, true, 1", "4, true, 0", "5, false, 0"})
+  void windowOfFullBatchesIsWrittenUrgently(int requestCount, boolean isFull, int urgentCount) {
+    TestConnection connection = new TestConnection(backend);
+    backend.writeGate = new CompletableFuture<>();
+    for (String id : TestRequests.listIds(requestCount)) {
+      connection.sendBytes(isFull ? encodeLargeEvent(id) : encodeEvent(id));
+    }
+
+    backend.writeGate.complete(null);
+    assertThat(pollError(connection)).isEqualTo(Errors.NONE);
+    connection.sendBytes(encodeEvent("next"));
+
+    for (int i = 0; i < requestCount; i++) {
+      assertThat(pollError(connection)).isEqualTo(Errors.NONE);
+    }
+    assertThat(backend.urgentWriteCount.get()).isEqualTo(urgentCount);
+  }
+
   @Test
   void issuesAProducerIdWhoseSequencesHaveAQuorum() {
     List<Long> triedIds = new ArrayList<>();

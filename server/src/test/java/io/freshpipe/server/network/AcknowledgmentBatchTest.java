@@ -111,7 +111,8 @@ class AcknowledgmentBatchTest {
                 true,
                 0,
                 List.of(),
-                List.of()))
+                List.of(),
+                false))
         .forEach(
             request -> batch.accept(request, response -> answeredIds.add(response.requestId())));
   }
