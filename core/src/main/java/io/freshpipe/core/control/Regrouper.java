@@ -1,8 +1,10 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.core.pipeline.EvaluationRulesPlanner;
+import io.freshpipe.core.pipeline.GroupCombiner;
 import io.freshpipe.core.pipeline.LimitedWindows;
 import io.freshpipe.core.pipeline.RegroupingPlanner;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureGroup;
 import io.freshpipe.protocol.catalog.Regrouping;
@@ -18,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces the groups that have unused features, outdated evaluation rules or {@link
- * LimitedWindows}, one at a time, on the metadata leader. A {@link Regrouping} takes the steps of a
+ * LimitedWindows}, and combines small ones, one at a time, on the metadata leader. A {@link Regrouping} takes the steps of a
  * version: a replay, {@code READY} and a promotion.
  */
 final class Regrouper {
@@ -59,6 +61,9 @@ final class Regrouper {
       if (checkedRulesVersion != metadata.version()) {
         checkedRulesVersion = metadata.version();
         updatedCatalog = updateGroups(catalog, timeMillis);
+        if (updatedCatalog == null && metadata.featureLevel() >= FeatureLevels.FIFTH) {
+          updatedCatalog = combineGroups(catalog);
+        }
       }
       return updatedCatalog == null ? startRegrouping(metadata, timeMillis) : updatedCatalog;
     }
@@ -85,6 +90,19 @@ final class Regrouper {
     LOGGER.info(
         "view {}: replaying into a new group, which can count the events that a longer retention admits",
         plan.group().name());
+    return catalog.withRegrouping(plan);
+  }
+
+  /** Returns the catalog with the next combination of small groups, or null for no change. */
+  private static @Nullable Catalog combineGroups(Catalog catalog) {
+    Regrouping plan = GroupCombiner.planCombination(catalog);
+    if (plan == null) {
+      return null;
+    }
+    LOGGER.info(
+        "entity {}: replaying {} features of small views into one group",
+        plan.group().entity(),
+        plan.sources().size());
     return catalog.withRegrouping(plan);
   }
 

@@ -2,21 +2,23 @@ package io.freshpipe.core.pipeline;
 
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureGroup;
-import io.freshpipe.protocol.catalog.Regrouping;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
+import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewEntry.FeatureLocation;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Decides which groups a new view version reuses. Its other features form a new group, which has
@@ -30,6 +32,9 @@ final class GroupPlanner {
   private final Catalog catalog;
   private final Set<Integer> oversizedGroupIds;
   private final Set<Feature> unassignedKeys;
+  // The groups of this view's versions, and the features of other views, which may share a group.
+  private final Set<Integer> ownGroupIds = new HashSet<>();
+  private final Set<FeatureLocation> foreignLocations = new HashSet<>();
   private final Map<Feature, FeatureLocation> reusedLocations = new HashMap<>();
 
   GroupPlanner(ViewDefinition view, Catalog catalog, ApplyOptions options) {
@@ -38,6 +43,13 @@ final class GroupPlanner {
     this.catalog = catalog;
     unassignedKeys =
         view.features().stream().map(GroupPlanner::createKey).collect(Collectors.toSet());
+    for (ViewEntry other : catalog.views()) {
+      if (other.definition().name().equals(view.name())) {
+        ownGroupIds.addAll(other.listGroupIds());
+      } else {
+        foreignLocations.addAll(other.locations());
+      }
+    }
     if (!options.rebuild()) {
       selectGroups();
     }
@@ -111,19 +123,24 @@ final class GroupPlanner {
 
   /**
    * A group is maintained whole until it is regrouped. So the version must need at least half of
-   * its features, and all of its streams, which could otherwise be dropped. If it has an oversized
+   * the features that no other view uses, and all of its streams, which could otherwise be dropped. If it has an oversized
    * row, the version must need all features, since an omitted one could be the cause.
    */
   private boolean isReusable(ViewDefinition group) {
-    Regrouping regrouping = catalog.regrouping();
-    return group.name().equals(view.name())
-        && (regrouping == null || regrouping.group().id() != group.id())
-        && 2 * listNeededKeys(group).size() >= group.features().size()
+    return ownGroupIds.contains(group.id())
+        && !listNeededKeys(group).isEmpty()
+        && 2 * listNeededKeys(group).size() >= countOwnFeatures(group)
         && (!oversizedGroupIds.contains(group.id())
             || group.features().stream()
                 .map(GroupPlanner::createKey)
                 .allMatch(unassignedKeys::contains))
         && collectStreamIds(view).containsAll(collectStreamIds(group));
+  }
+
+  private long countOwnFeatures(ViewDefinition group) {
+    return IntStream.range(0, group.features().size())
+        .filter(index -> !foreignLocations.contains(new FeatureLocation(group.id(), index)))
+        .count();
   }
 
   private void reuseGroup(ViewDefinition group) {
@@ -158,7 +175,7 @@ final class GroupPlanner {
     return Objects.requireNonNull(catalog.findStream(feature.streamId()));
   }
 
-  private static Set<Integer> collectStreamIds(ViewDefinition definition) {
+  static Set<Integer> collectStreamIds(ViewDefinition definition) {
     return definition.features().stream().map(Feature::streamId).collect(Collectors.toSet());
   }
 

@@ -52,13 +52,18 @@ public final class RegroupingPlanner {
 
   /** Returns the replacement of a {@code READY} group, whether or not it has unused features. */
   public static Regrouping planReplacement(Catalog catalog, FeatureGroup group) {
-    return new RegroupingPlanner(catalog).createRegrouping(group);
+    return planReplacement(catalog, List.of(group));
   }
 
-  /** No other group is merged in, since two rows within the size limit can exceed it together. */
-  private Regrouping createRegrouping(FeatureGroup group) {
-    ViewDefinition definition = group.definition();
-    List<FeatureLocation> sources = listUsedLocations(group);
+  /** Rows within the size limit can exceed it together, so see {@link GroupCombiner}. */
+  static Regrouping planReplacement(Catalog catalog, List<FeatureGroup> groups) {
+    return new RegroupingPlanner(catalog).createRegrouping(groups);
+  }
+
+  private Regrouping createRegrouping(List<FeatureGroup> groups) {
+    ViewDefinition definition = groups.getFirst().definition();
+    List<FeatureLocation> sources =
+        groups.stream().flatMap(group -> listUsedLocations(group).stream()).toList();
     ViewDefinition replacement =
         definition
             .withId(catalog.nextViewId())
@@ -67,7 +72,7 @@ public final class RegroupingPlanner {
   }
 
   private Plan createPlan(FeatureGroup group) {
-    Regrouping regrouping = createRegrouping(group);
+    Regrouping regrouping = createRegrouping(List.of(group));
     return new Plan(
         group.definition().id(),
         regrouping,

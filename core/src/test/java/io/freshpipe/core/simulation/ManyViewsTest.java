@@ -7,15 +7,11 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ManyViewsTest {
   private static final int FEATURE_COUNT = 20;
 
   @Test
-  @ExpectedToFail(
-      value = "Each view has its own rows, chains and indexes",
-      withExceptions = AssertionError.class)
   void rowMemoryFollowsFeaturesInsteadOfViews() {
     assertThat(measureRowBytes(FEATURE_COUNT)).isLessThan(5 * measureRowBytes(1));
   }

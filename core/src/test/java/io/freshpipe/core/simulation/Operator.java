@@ -20,6 +20,7 @@ final class Operator {
   private final RandomGenerator random;
   private final Map<String, Integer> newestVersionsByView = new HashMap<>();
   private int versionCount = 1;
+  private boolean addsVersions = true;
   private FeatureModel keptFeature;
   private int requestedFieldCount;
   private int confirmedFieldCount;
@@ -110,7 +111,15 @@ final class Operator {
     }
   }
 
+  /** Lets the replays end, since any of them pauses a regrouping. */
+  void stopAddingVersions() {
+    addsVersions = false;
+  }
+
   private void operateView(String entity) {
+    if (!addsVersions) {
+      return;
+    }
     List<ViewEntry> inactiveVersions =
         listVersions(entity).stream().filter(view -> !view.active()).toList();
     AdminCommand command =

@@ -59,6 +59,7 @@ enum Scenario {
   INTERRUPTED_SWITCH(0, 0, SplitScenarios::interruptSwitch),
   FAILURE_AT_SPLIT_START(0, 0, SplitScenarios::failAtSplitStart),
   RECOVERY_DURING_SPLIT(3, 0, SplitScenarios::recoverDuringSplit),
+  COMBINED_GROUPS(0, 0, RegroupingScenarios::combineUnderFaults),
   // The remaining scenarios simulate several minutes.
   ID_EVICTION(3, 1, AvailabilityScenarios::resendAfterEviction),
   LIVE_OVERLOAD(3, 1, AvailabilityScenarios::overloadSmallHeap),

@@ -46,6 +46,7 @@ final class Workload {
   // Live payments whose resend may carry a new event time, oldest first.
   private final ArrayDeque<SentPayment> restampablePayments = new ArrayDeque<>();
   private final List<Map<String, Object>> acceptedLivePayments = new ArrayList<>();
+  private final List<String> probedCardViews = new ArrayList<>();
   private int eventCount;
   private boolean isPingBackfillOnly;
   private int pendingWriteCount;
@@ -242,7 +243,15 @@ final class Workload {
         });
   }
 
+  /** Makes each probe of a card read {@code view} too. */
+  void addProbedCardView(String view) {
+    probedCardViews.add(view);
+  }
+
   private void probeReplicas(KeyRead read) {
+    for (String view : read.view().equals("card") ? probedCardViews : List.<String>of()) {
+      ReplicaProbe.readAllReplicas(cluster, new KeyRead(view, read.key()), history.getFeatureChecker());
+    }
     ReplicaProbe.readAllReplicas(cluster, read, history.getFeatureChecker());
     for (long group = 0;
         read.view().equals("card") && group < SimulatedPipeline.GROUP_COUNT;

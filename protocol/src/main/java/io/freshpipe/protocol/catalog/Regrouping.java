@@ -3,8 +3,10 @@ package io.freshpipe.protocol.catalog;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import io.freshpipe.protocol.catalog.ViewEntry.FeatureLocation;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A group that is built in the background to replace others, without their unused features.
@@ -39,22 +41,19 @@ public record Regrouping(ViewDefinition group, List<FeatureLocation> sources, bo
   }
 
   /**
-   * Returns whether the new group can still replace the old ones: some version needs it, and each
-   * version uses all of the old ones or none, and none of their omitted features.
+   * Returns whether the new group can still replace the old ones: some version uses each of those,
+   * and none uses one of their omitted features.
    */
   boolean isApplicable(List<ViewEntry> views) {
-    List<Integer> replacedIds = sources.stream().map(FeatureLocation::groupId).distinct().toList();
-    List<ViewEntry> users =
+    Set<FeatureLocation> keptLocations = new HashSet<>(sources);
+    Set<Integer> replacedIds = sources.stream().map(FeatureLocation::groupId).collect(Collectors.toSet());
+    List<FeatureLocation> usedLocations =
         views.stream()
-            .filter(view -> !Collections.disjoint(view.listGroupIds(), replacedIds))
+            .flatMap(view -> view.locations().stream())
+            .filter(location -> replacedIds.contains(location.groupId()))
             .toList();
-    return !users.isEmpty()
-        && users.stream()
-            .allMatch(
-                view ->
-                    view.listGroupIds().containsAll(replacedIds)
-                        && Collections.disjoint(
-                            relocateFeatures(view).listGroupIds(), replacedIds));
+    return usedLocations.stream().map(FeatureLocation::groupId).distinct().count() == replacedIds.size()
+        && keptLocations.containsAll(usedLocations);
   }
 
   /** The build pauses during a version's replay, which a user waits for. */
