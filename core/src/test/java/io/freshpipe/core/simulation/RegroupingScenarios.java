@@ -64,7 +64,7 @@ final class RegroupingScenarios {
         function.equals("sum") && context.random.nextBoolean() ? FeatureModel.FAILING_VALUE : "amount",
         context.random.nextBoolean(),
         windowMillis,
-        Math.max(100, windowMillis / 60));
+        windowMillis / 20);
   }
 
   private static void applyVersion(ScenarioContext context, String view, int version, FeatureModel... features) {
