@@ -28,6 +28,8 @@ stand in for sizes, which only the nodes know.
 
 The first version never finished. Node reports omitted every group that had no unfinished version with its id.
 
+Small groups of different views are [combined](combined-groups.md) in the same way.
+
 ## Open
 
 - Only the leader's log and the nodes' replay CPU time show a regrouping.
