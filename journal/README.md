@@ -90,10 +90,12 @@ Each entry records one decision or measurement as it was made: the problem, the 
 - [Base files and update chains](base-files.md)
 - [A two-level index of a base](two-level-base-index.md)
 - [Rows of hot keys](hot-rows.md)
+- [What a read waits for](batched-reads.md)
 - [The cost of applying a record and reading a key](live-rows-cost.md)
 - [The cost of a read and of a merge](cost-of-a-read.md)
 - [Feature groups](feature-groups.md)
 - [Regrouping](regrouping.md)
+- [Combined groups](combined-groups.md)
 - [Groups within an entity](group-by.md)
 - [Expression compiler](expression-compiler.md)
 - [Quantiles, frequent values and decayed sums](sketch-functions.md)

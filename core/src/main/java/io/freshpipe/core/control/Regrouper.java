@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces the groups that have unused features, outdated evaluation rules or {@link
- * LimitedWindows}, and combines small ones, one at a time, on the metadata leader. A {@link Regrouping} takes the steps of a
- * version: a replay, {@code READY} and a promotion.
+ * LimitedWindows}, and combines small ones, one at a time, on the metadata leader. A {@link
+ * Regrouping} takes the steps of a version: a replay, {@code READY} and a promotion.
  */
 final class Regrouper {
   private static final Logger LOGGER = LoggerFactory.getLogger(Regrouper.class);

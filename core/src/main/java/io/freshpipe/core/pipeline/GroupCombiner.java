@@ -45,7 +45,8 @@ public final class GroupCombiner {
   private final Catalog catalog;
 
   /** Groups with equal inputs have rows for the same keys, and let the same streams be dropped. */
-  private record Inputs(int entityId, List<ViewDefinition.GroupPart> groupBy, Set<Integer> streamIds) {}
+  private record Inputs(
+      int entityId, List<ViewDefinition.GroupPart> groupBy, Set<Integer> streamIds) {}
 
   private GroupCombiner(Catalog catalog) {
     this.catalog = catalog;
@@ -54,7 +55,8 @@ public final class GroupCombiner {
   /** Returns the next combination, or null. {@code catalog} must have no regrouping. */
   public static @Nullable Regrouping planCombination(Catalog catalog) {
     // The groups of one apply become READY at different times.
-    boolean hasReplay = catalog.views().stream().anyMatch(view -> view.state() == ViewState.REPLAYING);
+    boolean hasReplay =
+        catalog.views().stream().anyMatch(view -> view.state() == ViewState.REPLAYING);
     return hasReplay ? null : new GroupCombiner(catalog).planFirstCombination();
   }
 
@@ -67,7 +69,10 @@ public final class GroupCombiner {
           && !TableSchema.isTableView(definition)
           && definition.features().size() <= MAX_SOURCE_FEATURE_COUNT) {
         Inputs inputs =
-            new Inputs(definition.entityId(), definition.groupBy(), GroupPlanner.collectStreamIds(definition));
+            new Inputs(
+                definition.entityId(),
+                definition.groupBy(),
+                GroupPlanner.collectStreamIds(definition));
         candidatesByInputs.computeIfAbsent(inputs, _ -> new ArrayList<>()).add(group);
       }
     }
@@ -83,7 +88,8 @@ public final class GroupCombiner {
     List<FeatureGroup> selected = new ArrayList<>();
     long freeKibibytes = MAX_ROW_KIBIBYTES;
     for (FeatureGroup group : candidates) {
-      long kibibytes = group.definition().features().stream().mapToLong(this::estimateMaxKibibytes).sum();
+      long kibibytes =
+          group.definition().features().stream().mapToLong(this::estimateMaxKibibytes).sum();
       // A larger group could leave no space for enough others.
       if (kibibytes <= Math.min(freeKibibytes, MAX_ROW_KIBIBYTES / MIN_GROUP_COUNT)) {
         selected.add(group);

@@ -123,8 +123,9 @@ final class GroupPlanner {
 
   /**
    * A group is maintained whole until it is regrouped. So the version must need at least half of
-   * the features that no other view uses, and all of its streams, which could otherwise be dropped. If it has an oversized
-   * row, the version must need all features, since an omitted one could be the cause.
+   * the features that no other view uses, and all of its streams, which could otherwise be dropped.
+   * If it has an oversized row, the version must need all features, since an omitted one could be
+   * the cause.
    */
   private boolean isReusable(ViewDefinition group) {
     return ownGroupIds.contains(group.id())

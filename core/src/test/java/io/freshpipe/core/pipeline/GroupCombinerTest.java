@@ -38,7 +38,8 @@ final class GroupCombinerTest {
 
     assertThat(catalog.groups()).hasSize(1);
     assertThat(catalog.findView("v1", 1).locations())
-        .containsExactly(new FeatureLocation(MIN_COUNT + 1, 2), new FeatureLocation(MIN_COUNT + 1, 3));
+        .containsExactly(
+            new FeatureLocation(MIN_COUNT + 1, 2), new FeatureLocation(MIN_COUNT + 1, 3));
     assertThat(GroupCombiner.planCombination(catalog)).isNull();
   }
 
@@ -70,7 +71,8 @@ final class GroupCombinerTest {
 
   @Test
   void sketchesAreDividedAmongGroups() {
-    addReadyViews(40, "card", "a: {stream: payments, function: count_distinct, value: id, window: 1h}");
+    addReadyViews(
+        40, "card", "a: {stream: payments, function: count_distinct, value: id, window: 1h}");
     finishCombination();
     finishCombination();
 
@@ -86,7 +88,8 @@ final class GroupCombinerTest {
 
     applyVersion("v2", 2, "card", "a: " + COUNT + ", b: " + SUM.replace("1h", "2h"));
 
-    assertThat(catalog.findView("v2", 2).listGroupIds()).containsExactly(MIN_COUNT + 1, MIN_COUNT + 2);
+    assertThat(catalog.findView("v2", 2).listGroupIds())
+        .containsExactly(MIN_COUNT + 1, MIN_COUNT + 2);
   }
 
   @Test
@@ -124,7 +127,8 @@ final class GroupCombinerTest {
 
   private void applyVersion(String view, int version, String entity, String features) {
     String file =
-        "views: {%s: {version: %d, entity: %s, features: {%s}}}".formatted(view, version, entity, features);
+        "views: {%s: {version: %d, entity: %s, features: {%s}}}"
+            .formatted(view, version, entity, features);
     catalog = PipelineCompiler.apply(catalog, file, 0).catalog();
   }
 }

@@ -11,7 +11,17 @@ import java.util.stream.Stream;
 final class RegroupingScenarios {
   private static final int SMALL_VIEW_COUNT = 10;
   private static final List<String> COMBINED_FUNCTIONS =
-      List.of("count", "count_distinct", "sum", "avg", "stddev", "min", "max", "first", "last", "last_n");
+      List.of(
+          "count",
+          "count_distinct",
+          "sum",
+          "avg",
+          "stddev",
+          "min",
+          "max",
+          "first",
+          "last",
+          "last_n");
 
   private RegroupingScenarios() {}
 
@@ -30,7 +40,8 @@ final class RegroupingScenarios {
       FeatureModel kept = drawFeature(context, "kept");
       context.workload.addProbedCardView(view);
       applyVersion(context, view, 1, kept, drawFeature(context, "first"));
-      context.requireProgress(view + " exists", () -> getCatalog(context).findView(view, 1) != null);
+      context.requireProgress(
+          view + " exists", () -> getCatalog(context).findView(view, 1) != null);
       if (index % 3 == 0) {
         context.timeline.schedule(
             context.random.nextLong(Timeline.SECOND, 8 * Timeline.SECOND),
@@ -61,18 +72,24 @@ final class RegroupingScenarios {
         name,
         SimulatedPipeline.PAYMENTS,
         function,
-        function.equals("sum") && context.random.nextBoolean() ? FeatureModel.FAILING_VALUE : "amount",
+        function.equals("sum") && context.random.nextBoolean()
+            ? FeatureModel.FAILING_VALUE
+            : "amount",
         context.random.nextBoolean(),
         windowMillis,
         windowMillis / 20);
   }
 
-  private static void applyVersion(ScenarioContext context, String view, int version, FeatureModel... features) {
+  private static void applyVersion(
+      ScenarioContext context, String view, int version, FeatureModel... features) {
     context
         .cluster
         .getObserver()
         .getViews()
-        .addVersion(new ViewHistory.Version(view, version), List.of(features), context.timeline.getWallMillis());
+        .addVersion(
+            new ViewHistory.Version(view, version),
+            List.of(features),
+            context.timeline.getWallMillis());
     String file =
         "views: {%s: {version: %d, entity: card, features: {%s}}}"
             .formatted(
@@ -81,7 +98,8 @@ final class RegroupingScenarios {
                 Stream.of(features)
                     .map(feature -> feature.name() + ": " + feature.formatDefinition())
                     .collect(Collectors.joining(", ")));
-    context.cluster.sendAdminCommand(context.cluster.pickMachine(), new AdminCommand.Apply(file, 0), _ -> {});
+    context.cluster.sendAdminCommand(
+        context.cluster.pickMachine(), new AdminCommand.Apply(file, 0), _ -> {});
   }
 
   private static Catalog getCatalog(ScenarioContext context) {

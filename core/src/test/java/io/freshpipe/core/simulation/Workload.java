@@ -250,7 +250,8 @@ final class Workload {
 
   private void probeReplicas(KeyRead read) {
     for (String view : read.view().equals("card") ? probedCardViews : List.<String>of()) {
-      ReplicaProbe.readAllReplicas(cluster, new KeyRead(view, read.key()), history.getFeatureChecker());
+      ReplicaProbe.readAllReplicas(
+          cluster, new KeyRead(view, read.key()), history.getFeatureChecker());
     }
     ReplicaProbe.readAllReplicas(cluster, read, history.getFeatureChecker());
     for (long group = 0;

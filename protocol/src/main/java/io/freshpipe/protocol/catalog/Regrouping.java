@@ -46,13 +46,15 @@ public record Regrouping(ViewDefinition group, List<FeatureLocation> sources, bo
    */
   boolean isApplicable(List<ViewEntry> views) {
     Set<FeatureLocation> keptLocations = new HashSet<>(sources);
-    Set<Integer> replacedIds = sources.stream().map(FeatureLocation::groupId).collect(Collectors.toSet());
+    Set<Integer> replacedIds =
+        sources.stream().map(FeatureLocation::groupId).collect(Collectors.toSet());
     List<FeatureLocation> usedLocations =
         views.stream()
             .flatMap(view -> view.locations().stream())
             .filter(location -> replacedIds.contains(location.groupId()))
             .toList();
-    return usedLocations.stream().map(FeatureLocation::groupId).distinct().count() == replacedIds.size()
+    return usedLocations.stream().map(FeatureLocation::groupId).distinct().count()
+            == replacedIds.size()
         && keptLocations.containsAll(usedLocations);
   }
 
