@@ -130,7 +130,7 @@ final class GroupPlanner {
   private boolean isReusable(ViewDefinition group) {
     return ownGroupIds.contains(group.id())
         && !listNeededKeys(group).isEmpty()
-        && 2 * listNeededKeys(group).size() >= countOwnFeatures(group)
+        && 2L * listNeededKeys(group).size() >= countOwnFeatures(group)
         && (!oversizedGroupIds.contains(group.id())
             || group.features().stream()
                 .map(GroupPlanner::createKey)
