@@ -9,6 +9,7 @@ import time
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Any
 
 import context_pb2 as messages
@@ -146,6 +147,8 @@ class GrpcTest(unittest.TestCase):
         raw_call = grpc.insecure_channel(GRPC_ADDRESS).unary_unary("/freshpipe.v1.ContextService/WriteEvents")
         self.assert_error(invalid, "is no WriteEventsRequest", lambda: raw_call(b"\xff"))
         self.assert_error(invalid, "unknown field numbers [15]", lambda: raw_call(b"\x78\x01"))
+        compressed_call = partial(raw_call, bytes(5 << 20), compression=grpc.Compression.Gzip)
+        self.assert_error(grpc.StatusCode.RESOURCE_EXHAUSTED, "decompressed", compressed_call)
         response = read_context({"view": "cards", "key": "bad"})
         self.assertEqual(decode_value(response.results[0].features["count"]), ("long_value", 0))
 

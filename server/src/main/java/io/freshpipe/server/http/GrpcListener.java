@@ -14,6 +14,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
@@ -50,6 +51,8 @@ final class GrpcListener implements AutoCloseable {
   /** A list of numbers takes this much as message objects. */
   private static final long MAX_HEAP_BYTES_PER_BYTE = 64;
 
+  private static final byte[] OVERSIZED_MESSAGE = new byte[0];
+
   private final EventLoop eventLoop;
   private final Executor workers;
   private final RequestMemory memory;
@@ -80,6 +83,9 @@ final class GrpcListener implements AutoCloseable {
     public byte[] parse(InputStream input) {
       try {
         return input.readAllBytes();
+      } catch (StatusRuntimeException e) {
+        // Decompression has exceeded the limit. The library would report a thrown status as UNKNOWN.
+        return OVERSIZED_MESSAGE;
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -203,6 +209,11 @@ final class GrpcListener implements AutoCloseable {
   }
 
   private CompletableFuture<RouteInput> convertRequest(Method method, byte[] message) {
+    if (message == OVERSIZED_MESSAGE) {
+      throw new ApiException(
+          HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+          "the decompressed message exceeds the limit of " + MAX_MESSAGE_BYTES + " bytes");
+    }
     Supplier<RouteInput> converter =
         () ->
             method
