@@ -113,6 +113,14 @@ class ArchitectureTest {
   }
 
   @Test
+  void keepsOtherInterfacesIndependentOfHttp() {
+    assertThat(DEPENDENCIES)
+        .filteredOn(dependency -> dependency.origin().startsWith("server."))
+        .filteredOn(dependency -> dependency.target().equals("server.http"))
+        .isEmpty();
+  }
+
+  @Test
   void keepsOracleAndCheckerIndependentOfTheEngine() {
     assertThat(DEPENDENCIES)
         .filteredOn(dependency -> dependency.origin().matches("bench\\.(oracle|check)(\\..*)?"))

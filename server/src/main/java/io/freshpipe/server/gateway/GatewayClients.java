@@ -1,6 +1,8 @@
 package io.freshpipe.server.gateway;
 
 import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.client.FreshpipeException;
+import io.freshpipe.protocol.message.RoutingTable;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.util.ArrayList;
@@ -20,6 +22,15 @@ public record GatewayClients(EventLoopGroup eventLoops, List<FreshpipeClient> cl
 
   public static GatewayClients of(FreshpipeClient client) {
     return new GatewayClients(client.getEventLoop(), List.of(client));
+  }
+
+  /** Returns null before the client has its first table. */
+  public static @Nullable RoutingTable findCachedTable(FreshpipeClient client) {
+    try {
+      return client.getRoutingTable();
+    } catch (FreshpipeException e) {
+      return null;
+    }
   }
 
   /** Returns the client for all work but HTTP's decisions and events. */

@@ -6,6 +6,7 @@ import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.server.gateway.GatewayClients;
 import io.freshpipe.server.gateway.NodeGateway;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.Comparator;
@@ -67,7 +68,7 @@ final class AgeHistory implements AutoCloseable {
   }
 
   private List<NodeAddress> listSamplingNodes() {
-    RoutingTable table = ClusterRouting.findCachedTable(client);
+    RoutingTable table = GatewayClients.findCachedTable(client);
     return table == null
         ? List.of()
         : table.nodes().stream()
@@ -77,7 +78,7 @@ final class AgeHistory implements AutoCloseable {
   }
 
   private long computeIntervalMillis() {
-    RoutingTable table = ClusterRouting.findCachedTable(client);
+    RoutingTable table = GatewayClients.findCachedTable(client);
     return Math.max(
         MIN_INTERVAL_MILLIS,
         table == null ? 0 : INTERVAL_PER_PARTITION_MILLIS * table.replicas().size());

@@ -1,12 +1,12 @@
 package io.freshpipe.server.http;
 
 import io.freshpipe.client.FreshpipeClient;
-import io.freshpipe.client.FreshpipeException;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.TableSchema;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.server.gateway.DataGateway;
+import io.freshpipe.server.gateway.GatewayClients;
 import io.freshpipe.server.json.Json;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Looks names up in the client's routing table. */
-public final class ClusterRouting {
+final class ClusterRouting {
   private static final long REFRESH_TIMEOUT_SECONDS = 5;
 
   private ClusterRouting() {}
@@ -26,7 +26,7 @@ public final class ClusterRouting {
    */
   static CompletableFuture<RoutingTable> getTable(
       FreshpipeClient client, Predicate<RoutingTable> isSufficient) {
-    RoutingTable cached = findCachedTable(client);
+    RoutingTable cached = GatewayClients.findCachedTable(client);
     if (cached != null && isSufficient.test(cached)) {
       return CompletableFuture.completedFuture(cached);
     }
@@ -94,14 +94,5 @@ public final class ClusterRouting {
     return source == null || schema.sources().contains(source)
         ? null
         : schema.describeUndeclaredSource(Json.abbreviateText(source));
-  }
-
-  /** Returns null before the client has its first table. */
-  public static @Nullable RoutingTable findCachedTable(FreshpipeClient client) {
-    try {
-      return client.getRoutingTable();
-    } catch (FreshpipeException e) {
-      return null;
-    }
   }
 }

@@ -13,6 +13,7 @@ import io.freshpipe.server.gateway.DataGateway;
 import io.freshpipe.server.gateway.EventHeap;
 import io.freshpipe.server.gateway.GatewayClients;
 import io.freshpipe.server.gateway.RequestMemory;
+import io.freshpipe.server.gateway.WriteAdmission;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
@@ -127,7 +128,10 @@ final class EventRoutes {
             lease -> write.apply(Optional.of(lease)))
         .exceptionally(
             failure -> {
-              ApiResponse response = ConnectionHandler.describeHandlerFailure(failure);
+              ApiResponse response =
+                  failure.getCause() instanceof WriteAdmission.CapacityException refusal
+                      ? ApiException.unavailable(String.valueOf(refusal.getMessage())).toResponse()
+                      : ConnectionHandler.describeHandlerFailure(failure);
               if (response.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
                 recordBlockedProducer(request, startNanos, "writes exceed the node's capacity");
               }

@@ -84,7 +84,8 @@ final class GrpcListener implements AutoCloseable {
       try {
         return input.readAllBytes();
       } catch (StatusRuntimeException e) {
-        // Decompression has exceeded the limit. The library would report a thrown status as UNKNOWN.
+        // Decompression has exceeded the limit. The library would report a thrown status as
+        // UNKNOWN.
         return OVERSIZED_MESSAGE;
       } catch (IOException e) {
         throw new UncheckedIOException(e);

@@ -5,6 +5,7 @@ import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.server.gateway.GatewayClients;
 import io.freshpipe.server.gateway.NodeGateway;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -95,7 +96,7 @@ final class MonitoringRoutes {
     StatusEncoder.writeRekeys(json, node.getCatalog());
     StatusEncoder.writeTables(json, node.getCatalog());
     ErasureRoutes.writeUnfinishedErasures(json, node.getCatalog());
-    RoutingTable table = ClusterRouting.findCachedTable(client);
+    RoutingTable table = GatewayClients.findCachedTable(client);
     json.writeNumberProperty(
         "partition_count", table == null ? status.partitions().size() : table.replicas().size());
   }

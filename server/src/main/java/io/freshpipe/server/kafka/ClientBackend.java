@@ -16,10 +16,10 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.server.format.ValueDecoder;
+import io.freshpipe.server.gateway.GatewayClients;
 import io.freshpipe.server.gateway.NodeGateway;
 import io.freshpipe.server.gateway.RequestMemory;
-import io.freshpipe.server.http.ClusterRouting;
-import io.freshpipe.server.http.WriteAdmission;
+import io.freshpipe.server.gateway.WriteAdmission;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -111,7 +111,7 @@ public record ClientBackend(
   @Override
   public @Nullable StreamSchema findStream(String name) {
     ClusterMetadata current = metadata.get();
-    RoutingTable table = ClusterRouting.findCachedTable(client);
+    RoutingTable table = GatewayClients.findCachedTable(client);
     StreamSchema schema = current == null ? null : current.catalog().findStream(name);
     return schema == null
             || schema.isTable()
@@ -138,7 +138,7 @@ public record ClientBackend(
   @Override
   public long getCatalogVersion() {
     ClusterMetadata current = metadata.get();
-    RoutingTable table = ClusterRouting.findCachedTable(client);
+    RoutingTable table = GatewayClients.findCachedTable(client);
     return current == null || table == null
         ? 0
         : Math.min(current.version(), table.metadataVersion());
@@ -165,7 +165,7 @@ public record ClientBackend(
   private void completeAfterRefresh(CompletableFuture<OptionalLong> result) {
     // Even an isolated node serves a client's first table, so only a later one is a confirmation.
     CompletableFuture<RoutingTable> refresh =
-        ClusterRouting.findCachedTable(client) == null
+        GatewayClients.findCachedTable(client) == null
             ? client.refreshRouting().thenCompose(_ -> client.refreshRouting())
             : client.refreshRouting();
     CompletableFuture<?> _ =

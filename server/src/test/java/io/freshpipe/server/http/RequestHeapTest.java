@@ -46,7 +46,7 @@ import org.junit.jupiter.api.Timeout;
 
 /** Writes through a gateway whose requests may take a third of 24 MiB. Its cluster rejects them. */
 @Timeout(60)
-class RequestHeapTest {
+public class RequestHeapTest {
   private static final HeapBudget BUDGET = new HeapBudget(24 << 20);
   private static final String CLUSTER_ERROR = "the event reached the cluster";
 
@@ -179,7 +179,7 @@ class RequestHeapTest {
     }
   }
 
-  static EncodedEvent encodeValidEvent() {
+  public static EncodedEvent encodeValidEvent() {
     RoutingTable table = createTable(1, "");
     return encodeLastEvent(
         new EventEncoder(() -> table, System::currentTimeMillis), createEvent("\"other\":1"));

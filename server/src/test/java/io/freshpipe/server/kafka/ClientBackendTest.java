@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.server.format.ValueDecoder;
-import io.freshpipe.server.http.WriteAdmission;
+import io.freshpipe.server.gateway.WriteAdmission;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;

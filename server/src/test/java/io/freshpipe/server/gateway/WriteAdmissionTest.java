@@ -1,4 +1,4 @@
-package io.freshpipe.server.http;
+package io.freshpipe.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.KeyListener;
 import io.freshpipe.client.WriteOptions;
+import io.freshpipe.server.http.RequestHeapTest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;

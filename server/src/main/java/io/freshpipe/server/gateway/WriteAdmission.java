@@ -1,4 +1,4 @@
-package io.freshpipe.server.http;
+package io.freshpipe.server.gateway;
 
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.KeyListener;
@@ -23,6 +23,17 @@ import java.util.function.Function;
  * one request at a time, so connections get similar bytes whatever their batch sizes.
  */
 public final class WriteAdmission {
+  /** A write was not admitted in time, and did not run. */
+  public static final class CapacityException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    CapacityException(String message) {
+      super(message, null, false, false);
+    }
+  }
+
+  private static final int MAX_UNQUEUED_BYTES = 32 << 10;
+
   /**
    * A replica's event loop may get all of these records in one step, which must end well within the
    * election timeout (journal/drills-on-separate-machines.md).
@@ -110,11 +121,12 @@ public final class WriteAdmission {
 
   /** The connection limit already bounds smaller writes, so they need not wait. */
   public static boolean isRequired(int byteCount) {
-    return byteCount > RequestBody.SMALL_BODY_BYTES;
+    return byteCount > MAX_UNQUEUED_BYTES;
   }
 
   /**
-   * Runs {@code write} on {@code executor} once admitted, or fails with 503 after the maximum wait.
+   * Runs {@code write} on {@code executor} once admitted, or fails with {@link CapacityException}
+   * after the maximum wait.
    */
   public <T> CompletableFuture<T> submitWrite(
       int byteCount, Executor executor, Function<Lease, CompletableFuture<T>> write) {
@@ -122,7 +134,7 @@ public final class WriteAdmission {
   }
 
   /** Like the other overload, but waits for {@code timeout}. */
-  <T> CompletableFuture<T> submitWrite(
+  public <T> CompletableFuture<T> submitWrite(
       int byteCount,
       Duration timeout,
       Executor executor,
@@ -139,7 +151,7 @@ public final class WriteAdmission {
         .thenCompose(
             isAdmitted -> {
               if (!isAdmitted) {
-                throw ApiException.unavailable(
+                throw new CapacityException(
                     "writes exceed the node's capacity: the request waited "
                         + timeout.toMillis()
                         + " ms; nothing was applied, so resend it");
