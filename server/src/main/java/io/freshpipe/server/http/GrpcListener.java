@@ -209,6 +209,7 @@ final class GrpcListener implements AutoCloseable {
     return result.whenComplete((_, _) -> bodyBytes.addBytes(-byteCount));
   }
 
+  @SuppressWarnings("ReferenceEquality") // An empty message is another array.
   private CompletableFuture<RouteInput> convertRequest(Method method, byte[] message) {
     if (message == OVERSIZED_MESSAGE) {
       throw new ApiException(
