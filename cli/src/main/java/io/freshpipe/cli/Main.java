@@ -12,6 +12,7 @@ import io.freshpipe.cli.admin.PipelineCommand;
 import io.freshpipe.cli.admin.RecoverCommand;
 import io.freshpipe.cli.admin.RejectedRecordsCommand;
 import io.freshpipe.cli.admin.ReplayCommand;
+import io.freshpipe.cli.admin.SetLeaderZonesCommand;
 import io.freshpipe.cli.admin.SplitPartitionsCommand;
 import io.freshpipe.cli.admin.StatusCommand;
 import io.freshpipe.cli.admin.ViewCommand;
@@ -86,6 +87,7 @@ public final class Main {
           DrainCommand.class,
           RecoverCommand.class,
           SplitPartitionsCommand.class,
+          SetLeaderZonesCommand.class,
           FinalizeUpgradeCommand.class,
           BackupCommand.class,
           EraseCommand.class,

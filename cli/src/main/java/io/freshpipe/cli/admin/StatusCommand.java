@@ -45,7 +45,7 @@ public final class StatusCommand implements Runnable {
               String.join(
                   "\n",
                   formatProblems(status.path("problems")),
-                  formatNodes(status.path("nodes")),
+                  formatNodes(status.path("nodes")) + formatZones(status),
                   formatPartitions(status.path("partitions"))
                       + formatSources(api.getJson("/v1/sources").path("sources"))
                       + formatTopics(status.path("topics"))
@@ -94,6 +94,23 @@ public final class StatusCommand implements Runnable {
               formatBytes(node.path("free_disk_bytes"))));
     }
     return TextFormats.formatTable(rows);
+  }
+
+  private static String formatZones(JsonNode status) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("ZONE", "LEADER ORDER", "REPORTING NODES", "LEADS", "LAG MS"));
+    for (JsonNode zone : status.path("zones")) {
+      // The leader zones come first.
+      int order = rows.size();
+      rows.add(
+          List.of(
+              formatValue(zone.path("zone")),
+              order <= status.path("leader_zones").size() ? String.valueOf(order) : "none",
+              zone.path("reporting_node_count").asInt() + " of " + zone.path("node_count").asInt(),
+              formatValue(zone.path("leader_count")),
+              formatValue(zone.path("lag_ms"))));
+    }
+    return status.path("zones").size() > 1 ? "\n" + TextFormats.formatTable(rows) : "";
   }
 
   private String formatPartitions(JsonNode partitions) {

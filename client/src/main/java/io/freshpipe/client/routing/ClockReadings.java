@@ -43,6 +43,8 @@ final class ClockReadings {
   private long sentAt;
   private int firstNewIndex;
   private int unansweredReadCount;
+  // The distance of the farthest node that was asked. No answer waits for a farther one.
+  private long maxDistanceNanos;
 
   ClockReadings(CoreContext context, long now, long hedgeDelayNanos, long maxBoundNanos) {
     this.hedgeDelayNanos = hedgeDelayNanos;
@@ -91,6 +93,7 @@ final class ClockReadings {
   }
 
   private void shareClock(RemoteClock clock) {
+    maxDistanceNanos = Math.max(maxDistanceNanos, getDistanceNanos(clock));
     if (sharedClocks.size() < MAX_SHARED_CLOCKS && !sharedClocks.contains(clock)) {
       sharedClocks.add(clock);
     }
@@ -150,7 +153,8 @@ final class ClockReadings {
     boolean isMachineKnown = node.getMachineId() != UNKNOWN_MACHINE;
     boolean isBusy = sentAt - clocks.getLastAttemptAt() < MAX_BUSY_INTERVAL_NANOS;
     boolean hasSecondClock = gapNanos < maxGapNanos;
-    for (RemoteClock peer : listPeers(replicaIds, node, nodeGapNanos < maxGapNanos)) {
+    List<Integer> nearIds = NearClocks.selectNodes(context, node, replicaIds, sentAt);
+    for (RemoteClock peer : listPeers(nearIds, node, nodeGapNanos < maxGapNanos)) {
       double share;
       if (hasSecondClock) {
         boolean isStalled = node.hasStalledProofSince(sentAt - RemoteClocks.OLD_PROOF_NANOS);
@@ -212,13 +216,24 @@ final class ClockReadings {
 
   /**
    * Requests a reading from the first, or all, of the peers that have given none. Returns false if
-   * the budget has refused one.
+   * the budget has refused one, or if farther peers remain.
    *
    * @param share the request's share of the budget, or 0 if it only lowers a bound by much
    */
-  boolean requestMissingReadings(ClockBaselines baselines, boolean needsAll, double share) {
-    for (ClockBaselines.Peer peer : baselines.peers()) {
-      RemoteClock clock = clocks.getClock(peer.nodeId());
+  boolean requestMissingReadings(ProofAge age, boolean needsAll, double share) {
+    List<Integer> peerIds =
+        age.baselines().peers().stream().map(ClockBaselines.Peer::nodeId).toList();
+    List<Integer> nearIds = NearClocks.selectNodes(context, age.node(), peerIds, sentAt);
+    if (share == 0
+        || nearIds.stream().anyMatch(id -> clocks.getClock(id).getRequestedAt() < startedAt)) {
+      return requestReadings(nearIds, needsAll, share) && nearIds.equals(peerIds);
+    }
+    return requestReadings(peerIds, needsAll, share);
+  }
+
+  private boolean requestReadings(List<Integer> nodeIds, boolean needsAll, double share) {
+    for (int nodeId : nodeIds) {
+      RemoteClock clock = clocks.getClock(nodeId);
       if (!clock.hasReadingSince(startedAt) && isResponsive(clock.nodeId)) {
         if (!tryRequestReading(clock, share == 0 ? computeTighteningShare(clock) : share)) {
           return false;
@@ -293,7 +308,12 @@ final class ClockReadings {
   private boolean isPending(RemoteClock clock) {
     return clock.getRequestedAt() >= startedAt
         && !clock.hasReadingSince(startedAt)
-        && isResponsive(clock.nodeId);
+        && isResponsive(clock.nodeId)
+        && getDistanceNanos(clock) <= maxDistanceNanos;
+  }
+
+  private long getDistanceNanos(RemoteClock clock) {
+    return clocks.getDistances().getDistanceNanos(clock.nodeId);
   }
 
   private long estimateProofAt(RemoteClock node) {

@@ -229,8 +229,7 @@ final class ReadAttempt {
       return false;
     }
 
-    ProofAge age =
-        new ProofAge(node, baselines, readings.listClocks(baselines), readings.getStartedAt());
+    ProofAge age = createProofAge(baselines);
     long limitNanos = age.computeLimitNanos();
     // The limit ends at the start of the readings, and the read adds the time since this attempt.
     peerElapsedNanos =
@@ -244,6 +243,8 @@ final class ReadAttempt {
     boolean needsReading = needsEvidence || (!areReadingsLate && isBoundLoose(answer, waitedNanos));
     if (needsReading && !hasAskedAllPeers) {
       requestMissingReadings(age, needsEvidence);
+      // A node outside the partition is no candidate until it has been asked.
+      age = createProofAge(baselines);
     }
     if ((needsReading || isThirdClockWorthWaiting(baselines))
         && readings.hasPendingReading(age.clocks())) {
@@ -263,6 +264,10 @@ final class ReadAttempt {
     return false;
   }
 
+  private ProofAge createProofAge(ClockBaselines baselines) {
+    return new ProofAge(node, baselines, readings.listClocks(baselines), readings.getStartedAt());
+  }
+
   /** A request beside a late one is a hedge. One that nothing else can replace is not. */
   private void requestMissingReadings(ProofAge age, boolean needsEvidence) {
     boolean isHedge = readings.hasPendingReading(age.clocks());
@@ -276,8 +281,7 @@ final class ReadAttempt {
     boolean needsAll = needsEvidence || hasAskedPeer;
     double share =
         isHedge ? computeHedgeShare() : needsEvidence ? AttemptBudget.UNLIMITED_SHARE : 0;
-    hasAskedAllPeers =
-        readings.requestMissingReadings(age.baselines(), needsAll, share) && needsAll;
+    hasAskedAllPeers = readings.requestMissingReadings(age, needsAll, share) && needsAll;
     hasAskedPeer = true;
   }
 

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /**
  * Divides a large cluster into groups of nodes. A client sends a group's writes to one member,
@@ -78,6 +79,15 @@ final class RelayGroups {
     groupsByNode.clear();
     // Both hops then take about the same number of frames.
     int groupCount = (int) (2 * Math.sqrt(nodes.size()));
+    // A relay in another zone could be in a far region.
+    nodes.stream()
+        .collect(
+            Collectors.groupingBy(node -> String.valueOf(context.routing().findZone(node.id()))))
+        .values()
+        .forEach(zone -> addGroups(zone, Math.max(1, groupCount * zone.size() / nodes.size())));
+  }
+
+  private void addGroups(List<NodeAddress> nodes, int groupCount) {
     for (int i = 0; i < groupCount; i++) {
       List<NodeAddress> group =
           nodes.subList(i * nodes.size() / groupCount, (i + 1) * nodes.size() / groupCount);

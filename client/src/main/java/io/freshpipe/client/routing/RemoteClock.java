@@ -43,13 +43,13 @@ final class RemoteClock {
     return proofAgeNanos;
   }
 
-  /** {@code oldNanos} is the age from which a proof is unusually old. */
-  void recordProofAge(long nanos, long oldNanos, long now) {
+  /** From {@code oldNanos} a proof is unusually old, and from {@code stalledNanos} stalled. */
+  void recordProofAge(long nanos, long oldNanos, long stalledNanos, long now) {
     proofAgeNanos = nanos;
     if (nanos > oldNanos) {
       oldProofAt = now;
     }
-    if (nanos > STALLED_PROOF_NANOS) {
+    if (nanos > stalledNanos) {
       stalledProofAt = now;
     }
   }

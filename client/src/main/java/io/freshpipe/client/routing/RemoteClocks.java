@@ -5,9 +5,12 @@ import io.freshpipe.protocol.message.ClockReading;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * The nodes' clocks, which all reads of a client share. Once for each poll, it checks the answers
@@ -24,6 +27,12 @@ final class RemoteClocks {
 
   private static final int PROOF_SAMPLE_COUNT = 1024;
 
+  /** A client keeps its contacts for this long after a read. */
+  private static final long CONTACT_RETENTION_NANOS = 60 * Scheduler.SECOND;
+
+  /** A kept contact adds at most twice this to a bound. */
+  private static final long CONTACT_INTERVAL_NANOS = 125 * Scheduler.MILLISECOND;
+
   private final Scheduler scheduler;
   private final ConnectionPool pool;
   private final Scheduler.Timer timer;
@@ -33,11 +42,16 @@ final class RemoteClocks {
   private final Set<RemoteClock> dueClocks = new LinkedHashSet<>();
   private final List<ReadAttempt> newAttempts = new ArrayList<>();
   private final List<ReadAttempt> waitingAttempts = new ArrayList<>();
+  private final ZoneDistances distances;
+  private final Scheduler.Timer contactTimer;
+  private final Map<RemoteClock, Long> contactExpiryTimes = new LinkedHashMap<>();
   private long lastInstant;
   private long meanProofAgeNanos;
   private long lastAttemptAt = Scheduler.DISTANT_PAST;
 
-  RemoteClocks(Scheduler scheduler, ConnectionPool pool) {
+  RemoteClocks(Scheduler scheduler, ConnectionPool pool, ZoneDistances distances) {
+    this.distances = distances;
+    contactTimer = scheduler.createTimer(this::renewContacts);
     this.scheduler = scheduler;
     this.pool = pool;
     timer = scheduler.createTimer(this::runPendingWork);
@@ -45,6 +59,18 @@ final class RemoteClocks {
 
   RemoteClock getClock(int nodeId) {
     return clocksByNode.get(nodeId);
+  }
+
+  ZoneDistances getDistances() {
+    return distances;
+  }
+
+  /**
+   * Keeps a recent reading of {@code clock}. A node outside the partition has no baseline in an
+   * answer, so the client needs its own, from before the proof.
+   */
+  void keepContact(RemoteClock clock, long now) {
+    contactExpiryTimes.put(clock, now + CONTACT_RETENTION_NANOS);
   }
 
   ClientStalls getStalls() {
@@ -90,13 +116,19 @@ final class RemoteClocks {
    * the usual age of a proof, since loaded nodes renew their proofs less often.
    */
   long getLagThresholdNanos() {
-    return Math.max(MIN_LAG_THRESHOLD_NANOS, meanProofAgeNanos * 5 / 2);
+    return Math.max(MIN_LAG_THRESHOLD_NANOS + getDistanceAgeNanos(), meanProofAgeNanos * 5 / 2);
   }
 
   /** Returns the age from which a proof is unusually old. */
   long getOldProofNanos() {
     return Math.min(
-        RemoteClock.STALLED_PROOF_NANOS, Math.max(OLD_PROOF_NANOS, meanProofAgeNanos * 3 / 2));
+            RemoteClock.STALLED_PROOF_NANOS, Math.max(OLD_PROOF_NANOS, meanProofAgeNanos * 3 / 2))
+        + getDistanceAgeNanos();
+  }
+
+  /** A proof takes one round trip between regions, and the commit that it awaits another. */
+  private long getDistanceAgeNanos() {
+    return 2 * distances.getMaxDistanceNanos();
   }
 
   /** Returns an age that the proof in the next answer of {@code clock}'s node rarely exceeds. */
@@ -107,7 +139,8 @@ final class RemoteClocks {
 
   void recordAnswer(RemoteClock clock, ClockBaselines baselines, long sentAt, long now) {
     long ageNanos = baselines.getUncoveredNanos();
-    clock.recordProofAge(ageNanos, getOldProofNanos(), now);
+    clock.recordProofAge(
+        ageNanos, getOldProofNanos(), RemoteClock.STALLED_PROOF_NANOS + getDistanceAgeNanos(), now);
     if (ageNanos > 0) {
       meanProofAgeNanos +=
           (Math.min(ageNanos, MAX_PACED_PROOF_NANOS) - meanProofAgeNanos) / PROOF_SAMPLE_COUNT;
@@ -117,6 +150,7 @@ final class RemoteClocks {
 
   private void addReading(RemoteClock clock, ClockReading reading, long sentAt, long now) {
     clock.addReading(reading, sentAt, now);
+    distances.recordRoundTrip(clock.nodeId, now - sentAt, now);
     recentClocks.recordReading(clock, now);
     stalls.recordResponse(now);
     wakeWaitingAttempts();
@@ -136,11 +170,30 @@ final class RemoteClocks {
     newAttempts.forEach(ReadAttempt::requestReadings);
     if (!newAttempts.isEmpty()) {
       lastAttemptAt = lastInstant;
+      if (distances.hasSeveralZones()) {
+        contactTimer.scheduleNoLaterThan(lastAttemptAt + CONTACT_INTERVAL_NANOS);
+      }
     }
     newAttempts.clear();
     waitingAttempts.removeIf(attempt -> !attempt.recheckAnswer());
     dueClocks.forEach(this::sendRequest);
     dueClocks.clear();
+  }
+
+  private void renewContacts() {
+    long now = createInstant(scheduler.getNow());
+    IntPredicate isResponsive = nodeId -> pool.getEndpoint(nodeId).isResponsive(now);
+    distances.probeZones(isResponsive, nodeId -> requestReading(getClock(nodeId), now), now);
+    contactExpiryTimes.values().removeIf(expiresAt -> expiresAt < now);
+    for (RemoteClock clock : contactExpiryTimes.keySet()) {
+      if (now - clock.getRequestedAt() >= CONTACT_INTERVAL_NANOS
+          && isResponsive.test(clock.nodeId)) {
+        requestReading(clock, now);
+      }
+    }
+    if (now - lastAttemptAt < CONTACT_RETENTION_NANOS) {
+      contactTimer.scheduleAfter(CONTACT_INTERVAL_NANOS);
+    }
   }
 
   private void sendRequest(RemoteClock clock) {

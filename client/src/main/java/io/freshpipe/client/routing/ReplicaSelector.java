@@ -231,15 +231,16 @@ final class ReplicaSelector {
     return true;
   }
 
-  /** Returns the candidates with the lowest penalty. */
+  /** Returns the candidates with the lowest sum of penalty and distance. */
   List<Integer> selectHealthiest(List<Integer> candidates, int partition, long now) {
-    if (areAllHealthy(candidates, partition, now)) {
+    ZoneDistances distances = context.remoteClocks().getDistances();
+    if (distances.getMaxDistanceNanos() == 0 && areAllHealthy(candidates, partition, now)) {
       return candidates;
     }
     List<Integer> healthiest = new ArrayList<>(candidates.size());
     long lowestPenalty = Long.MAX_VALUE;
     for (Integer nodeId : candidates) {
-      long penalty = assessPenalty(nodeId, partition, now);
+      long penalty = assessPenalty(nodeId, partition, now) + distances.getDistanceNanos(nodeId);
       if (penalty < lowestPenalty) {
         lowestPenalty = penalty;
         healthiest.clear();

@@ -121,7 +121,7 @@ public final class RoutingCore {
             counters,
             new DeliveredAnswers(),
             new DeliveryOrder(),
-            new RemoteClocks(scheduler, pool),
+            new RemoteClocks(scheduler, pool, new ZoneDistances(routing)),
             new AttemptBudget(),
             new DecisionAdmission(pool),
             new OffsetChecker(scheduler, pool, routing));

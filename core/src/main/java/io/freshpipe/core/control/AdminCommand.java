@@ -127,6 +127,12 @@ public sealed interface AdminCommand {
   /** Abandons a split that has not begun to switch. */
   record CancelSplit() implements AdminCommand {}
 
+  /**
+   * Makes the first of {@code zones} that can lead a group do so. None restores balancing. It needs
+   * feature level 5.
+   */
+  record SetLeaderZones(List<String> zones) implements AdminCommand {}
+
   /** Starts to move all replicas off a node, which then becomes {@code REMOVED}. */
   record Drain(int nodeId) implements AdminCommand {}
 }

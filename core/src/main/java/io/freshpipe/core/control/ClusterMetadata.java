@@ -1,5 +1,7 @@
 package io.freshpipe.core.control;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.freshpipe.core.raft.ZoneLayout;
 import io.freshpipe.core.restore.RecordedStart;
 import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.core.split.PartitionSplit;
@@ -19,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  *     was never raised to that
  * @param split null until the first {@code split-partitions}
  * @param storeId the identity of the object store; null without one, and until it is recorded
+ * @param leaderZones the zones that should lead, the most preferred first; empty for balancing
  */
 public record ClusterMetadata(
     long version,
@@ -52,7 +56,8 @@ public record ClusterMetadata(
     Map<Integer, RecordedStart> recordedStarts,
     long secondLevelTimeMillis,
     @Nullable PartitionSplit split,
-    @Nullable Long storeId) {
+    @Nullable Long storeId,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> leaderZones) {
   /** The id of the Raft group that replicates the metadata. Partitions have ids from 0. */
   public static final int METADATA_GROUP = -1;
 
@@ -69,6 +74,7 @@ public record ClusterMetadata(
     replayedEventCounts = Collections.unmodifiableMap(new TreeMap<>(replayedEventCounts));
     recentCommands = List.copyOf(recentCommands);
     recordedStarts = Map.copyOf(recordedStarts);
+    leaderZones = List.copyOf(leaderZones);
   }
 
   /** Creates the metadata of a cluster that has had no metadata leader. */
@@ -96,7 +102,8 @@ public record ClusterMetadata(
         Map.of(),
         0,
         null,
-        null);
+        null,
+        List.of());
   }
 
   /** Creates metadata with the highest feature level that all of {@code nodes} support. */
@@ -195,7 +202,8 @@ public record ClusterMetadata(
         Map.of(),
         secondLevelTimeMillis,
         split == null ? null : split.endSplit(),
-        storeId);
+        storeId,
+        List.of());
   }
 
   /**
@@ -239,7 +247,8 @@ public record ClusterMetadata(
         recordedStarts,
         secondLevelTimeMillis,
         split,
-        storeId);
+        storeId,
+        leaderZones);
   }
 
   static List<NodeEntry> selectReplicaNodes(List<NodeEntry> nodes) {
@@ -280,6 +289,21 @@ public record ClusterMetadata(
     return groupId == METADATA_GROUP
         ? metadataPlacement
         : partitions.get(groupId % partitions.size());
+  }
+
+  /** Its cost grows with the node count. */
+  public ZoneLayout createZoneLayout() {
+    return leaderZones.isEmpty()
+        ? ZoneLayout.NONE
+        : new ZoneLayout(
+            leaderZones,
+            nodes.stream().collect(Collectors.toMap(NodeEntry::id, node -> node.info().zone())));
+  }
+
+  /** Returns each partition's hosts, with the preferred leader first. */
+  List<List<Integer>> listRankedHosts() {
+    ZoneLayout zones = createZoneLayout();
+    return partitions.stream().map(placement -> placement.rankHosts(zones)).toList();
   }
 
   public RecordedStart getRecordedStart(int partition) {
@@ -360,7 +384,7 @@ public record ClusterMetadata(
     return new RoutingTable(
         version,
         getAddresses(),
-        partitions.stream().map(Placement::hosts).toList(),
+        listRankedHosts(),
         partitions.stream().map(placement -> placement.indexCopies().getHosts()).toList(),
         catalog,
         history,

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param controlProblem why the metadata leader cannot make some changes, or null
  * @param erasureWaitReason why a batch of erasures does not advance, or null
  * @param placementProblem why replicas that must move stay on their nodes, or null
+ * @param zones the leader zones in their order, and then the others by name
  */
 public record ClusterStatus(
     String clusterId,
@@ -34,7 +35,8 @@ public record ClusterStatus(
     @Nullable Split split,
     @Nullable String controlProblem,
     @Nullable String erasureWaitReason,
-    @Nullable String placementProblem) {
+    @Nullable String placementProblem,
+    List<Zone> zones) {
   /** The value of a quantity that no current report gives. */
   public static final long UNKNOWN = -1;
 
@@ -59,7 +61,8 @@ public record ClusterStatus(
         null,
         null,
         null,
-        null);
+        null,
+        List.of());
   }
 
   /**
@@ -86,7 +89,7 @@ public record ClusterStatus(
   }
 
   /** The part of a status that grows with the cluster. */
-  record Topology(List<Node> nodes, List<Partition> partitions) {
+  record Topology(List<Node> nodes, List<Partition> partitions, List<Zone> zones) {
     private static final int MAX_CONDENSED_COUNT = 1000;
     private static final Comparator<Partition> SEVERITY =
         Comparator.comparing(
@@ -107,7 +110,8 @@ public record ClusterStatus(
           partitions.stream()
               .gather(Gatherers.windowFixed(rangeSize))
               .map(range -> Collections.max(range, SEVERITY))
-              .toList());
+              .toList(),
+          zones);
     }
   }
 
@@ -124,7 +128,8 @@ public record ClusterStatus(
         split,
         controlProblem,
         erasureWaitReason,
-        placementProblem);
+        placementProblem,
+        topology.zones());
   }
 
   /**
@@ -143,6 +148,19 @@ public record ClusterStatus(
       return info.id();
     }
   }
+
+  /**
+   * A zone.
+   *
+   * @param lagMillis the greatest index watermark age that its nodes report, or {@link #UNKNOWN}
+   */
+  public record Zone(
+      String name,
+      boolean isLeaderZone,
+      int nodeCount,
+      int reportingNodeCount,
+      int leaderCount,
+      long lagMillis) {}
 
   /**
    * A partition.

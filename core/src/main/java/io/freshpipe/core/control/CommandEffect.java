@@ -52,13 +52,15 @@ import org.slf4j.LoggerFactory;
  * @param nodes the changed nodes
  * @param featureLevel the new feature level, or 0 if it is unchanged
  * @param split null if it is unchanged
+ * @param leaderZones null if they are unchanged
  */
 record CommandEffect(
     AdminResult result,
     @Nullable Catalog catalog,
     List<NodeEntry> nodes,
     int featureLevel,
-    @Nullable PartitionSplit split) {
+    @Nullable PartitionSplit split,
+    @Nullable List<String> leaderZones) {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommandEffect.class);
 
   CommandEffect(AdminResult result, @Nullable Catalog catalog, List<NodeEntry> nodes) {
@@ -67,7 +69,7 @@ record CommandEffect(
 
   CommandEffect(
       AdminResult result, @Nullable Catalog catalog, List<NodeEntry> nodes, int featureLevel) {
-    this(result, catalog, nodes, featureLevel, null);
+    this(result, catalog, nodes, featureLevel, null, null);
   }
 
   static CommandEffect evaluateCommand(
@@ -141,6 +143,8 @@ record CommandEffect(
           changeCatalog(
               "accepted that the stream may lack records or values that its topics delivered after the restored backup",
               LaterTopics.acceptLoss(metadata.catalog(), accept.stream()));
+      case AdminCommand.SetLeaderZones set ->
+          LeaderZonesCommand.computeEffect(set.zones(), metadata);
       case Drain drain -> drainNode(drain.nodeId(), metadata);
     };
   }
@@ -160,7 +164,9 @@ record CommandEffect(
         null,
         Map.of(),
         catalog == null ? null : CatalogDelta.between(base.catalog(), catalog),
-        split);
+        split,
+        null,
+        leaderZones);
   }
 
   /** Returns a catalog in which {@code view} has another state. */

@@ -372,6 +372,7 @@ final class CommandQueue {
       case AdminCommand.Drain _,
           AdminCommand.SplitPartitions _,
           AdminCommand.CancelSplit _,
+          AdminCommand.SetLeaderZones _,
           AdminCommand.FinalizeUpgrade _ ->
           false;
     };

@@ -19,7 +19,6 @@ import io.freshpipe.core.control.ControlMessage.StatusReply;
 import io.freshpipe.core.control.ControlMessage.StatusRequest;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.restore.LocalHistory;
-import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.ObjectStore;
@@ -414,15 +413,9 @@ public final class ControlPlane {
       callback.accept(AdminResult.of(Status.BAD_REQUEST, message));
       return;
     }
-    ClusterMetadata metadata = store.getMetadata();
-    // A metadata leader of release 0.4.0 would ignore the names.
-    if (command instanceof AdminCommand.Apply apply
-        && !apply.allowedNames().isEmpty()
-        && (metadata == null || metadata.featureLevel() < FeatureLevels.FIFTH)) {
-      callback.accept(
-          AdminResult.of(
-              Status.CONFLICT,
-              "an apply with a token that is limited to names needs feature level 5; run finalize-upgrade"));
+    String refusal = FeatureLevelNegotiation.findCommandRefusal(command, store.getMetadata());
+    if (refusal != null) {
+      callback.accept(AdminResult.of(Status.CONFLICT, refusal));
       return;
     }
     long nowNanos = runtime.clock().getMonotonicNanos();

@@ -49,6 +49,21 @@ final class FeatureLevelNegotiation {
             0);
   }
 
+  /** Returns why a node must not forward {@code command}, which release 0.4.0 would misread. */
+  static @Nullable String findCommandRefusal(
+      AdminCommand command, @Nullable ClusterMetadata metadata) {
+    String subject =
+        switch (command) {
+          case AdminCommand.Apply apply when !apply.allowedNames().isEmpty() ->
+              "an apply with a token that is limited to names";
+          case AdminCommand.SetLeaderZones _ -> "set-leader-zones";
+          default -> null;
+        };
+    return subject == null || (metadata != null && metadata.featureLevel() >= FeatureLevels.FIFTH)
+        ? null
+        : subject + " needs feature level 5; run finalize-upgrade";
+  }
+
   /** Returns why {@code node} cannot run at {@code level}, or null if it can. */
   static @Nullable String findIncompatibility(NodeInfo node, int level) {
     return node.featureLevels().contains(level)

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param catalogDelta null if the catalog is unchanged
  * @param split null if it is unchanged
  * @param storeId null if it is unchanged
+ * @param leaderZones null if they are unchanged
  */
 record MetadataDelta(
     long version,
@@ -47,7 +48,8 @@ record MetadataDelta(
     Map<Integer, RecordedStart> recordedStarts,
     @Nullable CatalogDelta catalogDelta,
     @Nullable PartitionSplit split,
-    @Nullable Long storeId) {
+    @Nullable Long storeId,
+    @Nullable List<String> leaderZones) {
   static final int MAX_RECENT_COMMAND_COUNT = 64;
 
   MetadataDelta(
@@ -78,6 +80,7 @@ record MetadataDelta(
         recordedStarts,
         catalogDelta,
         split,
+        null,
         null);
   }
 
@@ -202,7 +205,8 @@ record MetadataDelta(
         Map.of(),
         null,
         null,
-        storeId);
+        storeId,
+        null);
   }
 
   /** Ignores the restore epoch, since a restored log holds deltas from before the restore. */
@@ -245,7 +249,8 @@ record MetadataDelta(
             ? featureLevelTimeMillis
             : base.secondLevelTimeMillis(),
         split == null ? base.split() : split,
-        storeId == null ? base.storeId() : storeId);
+        storeId == null ? base.storeId() : storeId,
+        leaderZones == null ? base.leaderZones() : leaderZones);
   }
 
   private ClusterHistory mergeHistory(ClusterMetadata base) {

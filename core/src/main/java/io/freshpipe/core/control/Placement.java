@@ -1,14 +1,17 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.core.raft.ZoneLayout;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes of one Raft group.
  *
- * @param target the voters that the group should have, with the preferred leader first
+ * @param target the voters that the group should have, in the order in which those of equal {@link
+ *     ZoneLayout#getRank} should lead
  * @param hosts {@code target}, then every other node that may still be a member; a node deletes its
  *     replica only after it leaves this list
  * @param epoch the metadata version that set {@code target}
@@ -53,6 +56,14 @@ public record Placement(
   /** Returns the hosts that are not in {@code target}. */
   public List<Integer> getLeavingHosts() {
     return hosts.subList(target.size(), hosts.size());
+  }
+
+  /** Returns {@code hosts}, with the target voters in the order in which they should lead. */
+  List<Integer> rankHosts(ZoneLayout zones) {
+    List<Integer> voters = zones.sortNodes(target);
+    return isMoving()
+        ? Stream.concat(voters.stream(), getLeavingHosts().stream()).toList()
+        : voters;
   }
 
   Placement withTarget(List<Integer> newTarget, long newEpoch) {

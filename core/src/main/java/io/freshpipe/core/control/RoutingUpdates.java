@@ -29,13 +29,16 @@ public final class RoutingUpdates {
 
   private static RoutingDelta computeDelta(ClusterMetadata base, ClusterMetadata target) {
     List<RoutingDelta.Partition> partitions = new ArrayList<>();
+    List<List<Integer>> hosts = target.listRankedHosts();
+    List<List<Integer>> baseHosts = base.listRankedHosts();
     for (int partition = 0; partition < target.getPartitionCount(); partition++) {
       Placement placement = target.getPlacement(partition);
       if (partition >= base.getPartitionCount()
-          || !placement.equals(base.getPlacement(partition))) {
+          || !placement.equals(base.getPlacement(partition))
+          || !hosts.get(partition).equals(baseHosts.get(partition))) {
         partitions.add(
             new RoutingDelta.Partition(
-                partition, placement.hosts(), placement.indexCopies().getHosts()));
+                partition, hosts.get(partition), placement.indexCopies().getHosts()));
       }
     }
     List<RoutingDelta.Node> baseNodes = listNodes(base);

@@ -172,7 +172,7 @@ final class SplitPlanner {
   }
 
   private static CommandEffect changeSplit(String message, PartitionSplit split) {
-    return new CommandEffect(AdminResult.of(Status.OK, message), null, List.of(), 0, split);
+    return new CommandEffect(AdminResult.of(Status.OK, message), null, List.of(), 0, split, null);
   }
 
   /** Returns the work for which a split waits, and discards its copies; or null. */

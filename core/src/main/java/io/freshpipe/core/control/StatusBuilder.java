@@ -1,6 +1,7 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.core.freshness.FreshnessBudget;
+import io.freshpipe.core.raft.ZoneLayout;
 import io.freshpipe.core.rekey.RekeyReport;
 import io.freshpipe.protocol.catalog.RekeyProgress;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,12 +25,14 @@ import org.jspecify.annotations.Nullable;
 final class StatusBuilder {
   private final ClusterMetadata metadata;
   private final Map<Integer, IndexedReport> reports;
+  private final ZoneLayout zoneLayout;
   private final Map<Integer, Integer> replicaCounts = new HashMap<>();
   private final Map<Integer, Integer> leaderCounts = new HashMap<>();
 
   private StatusBuilder(ClusterMetadata metadata, Map<Integer, IndexedReport> reports) {
     this.metadata = metadata;
     this.reports = reports;
+    zoneLayout = metadata.createZoneLayout();
   }
 
   /** Builds a status without nodes and partitions. {@code reports} are sorted by node id. */
@@ -59,7 +63,8 @@ final class StatusBuilder {
         new SplitPlanner(metadata, reports).describeSplit(),
         controlProblem,
         new ErasureWaits(metadata, reports).findWaitReason(),
-        placementProblem);
+        placementProblem,
+        List.of());
   }
 
   /** Lists the nodes and partitions. Any thread may call it. */
@@ -75,7 +80,9 @@ final class StatusBuilder {
       }
     }
     return new ClusterStatus.Topology(
-        metadata.nodes().stream().map(builder::buildNode).toList(), partitions);
+        metadata.nodes().stream().map(builder::buildNode).toList(),
+        partitions,
+        builder.buildZones());
   }
 
   /** Returns {@code status} with no replay count below what this node has already seen. */
@@ -111,7 +118,38 @@ final class StatusBuilder {
         status.split(),
         status.controlProblem(),
         status.erasureWaitReason(),
-        status.placementProblem());
+        status.placementProblem(),
+        status.zones());
+  }
+
+  private List<ClusterStatus.Zone> buildZones() {
+    Map<String, List<Integer>> nodeIdsByZone = new TreeMap<>();
+    for (NodeEntry node : metadata.nodes()) {
+      if (node.state() != NodeState.REMOVED) {
+        nodeIdsByZone.computeIfAbsent(node.info().zone(), _ -> new ArrayList<>()).add(node.id());
+      }
+    }
+    return Stream.concat(metadata.leaderZones().stream(), nodeIdsByZone.keySet().stream())
+        .distinct()
+        .map(zone -> buildZone(zone, nodeIdsByZone.getOrDefault(zone, List.of())))
+        .toList();
+  }
+
+  private ClusterStatus.Zone buildZone(String zone, List<Integer> nodeIds) {
+    List<IndexedReport> zoneReports =
+        nodeIds.stream().map(reports::get).filter(Objects::nonNull).toList();
+    return new ClusterStatus.Zone(
+        zone,
+        metadata.leaderZones().contains(zone),
+        nodeIds.size(),
+        zoneReports.size(),
+        nodeIds.stream().mapToInt(nodeId -> leaderCounts.getOrDefault(nodeId, 0)).sum(),
+        zoneReports.stream()
+            .flatMap(report -> report.getReport().replicas().stream())
+            .filter(replica -> replica.serving() && replica.partition() >= 0)
+            .mapToLong(NodeReport.Replica::watermarkAgeMillis)
+            .max()
+            .orElse(ClusterStatus.UNKNOWN));
   }
 
   private ClusterStatus.Node buildNode(NodeEntry node) {
@@ -170,7 +208,7 @@ final class StatusBuilder {
     return new ClusterStatus.Partition(
         partition,
         leaderId,
-        placement.target(),
+        zoneLayout.sortNodes(placement.target()),
         placement.getLeavingHosts(),
         placement.indexCopies().getHosts(),
         servingCount,

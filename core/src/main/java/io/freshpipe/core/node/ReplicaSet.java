@@ -173,7 +173,7 @@ final class ReplicaSet {
               .createGroup(child, createChildSnapshot(placement, context.getSplit())));
     }
     RaftGroup group = Objects.requireNonNull(groups.get(child));
-    group.setTarget(placement.target(), placement.epoch());
+    group.setTarget(context.getZones().sortNodes(placement.target()), placement.epoch());
     group.setHosts(placement.hosts());
     context.getWeight().setPartitionCount(replicas.size());
   }
@@ -235,7 +235,7 @@ final class ReplicaSet {
         deleteGroup(group);
         continue;
       }
-      group.setTarget(placement.target(), placement.epoch());
+      group.setTarget(context.getZones().sortNodes(placement.target()), placement.epoch());
       group.setHosts(placement.hosts());
     }
     if (context.getServices().getSettings().self().role() == NodeRole.REPLICA) {

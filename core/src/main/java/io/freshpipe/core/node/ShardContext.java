@@ -19,6 +19,7 @@ import io.freshpipe.core.partition.ResourceLimits;
 import io.freshpipe.core.partition.TailUploader;
 import io.freshpipe.core.processor.ProjectionWorkers;
 import io.freshpipe.core.raft.TransferReason;
+import io.freshpipe.core.raft.ZoneLayout;
 import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.rowstore.RowStore;
@@ -339,7 +340,13 @@ final class ShardContext implements PartitionHost, ServingHost {
     return Objects.requireNonNull(nanosByRekeyedTime.get(rekeyedTime));
   }
 
+  @Override
+  public ZoneLayout getZones() {
+    return replication.getHeartbeats().getZones();
+  }
+
   void setMetadata(ClusterMetadata metadata) {
+    replication.getHeartbeats().setZones(metadata.createZoneLayout(), getNodeId());
     metadata.catalog().streams().stream()
         .flatMap(stream -> stream.keys().stream())
         .forEach(key -> nanosByRekeyedTime.computeIfAbsent(key.rekeyedTime(), _ -> getNowNanos()));

@@ -8,6 +8,7 @@ import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -218,7 +219,16 @@ final class LogArchiver {
         || group.getLeaderId() == NodeAddress.NO_NODE) {
       return SegmentSharing.Role.ALONE;
     }
-    return group.isLeader() ? SegmentSharing.Role.OFFERS : SegmentSharing.Role.COPIES;
+    // A copy would send each record over the link between two regions a second time.
+    Predicate<Integer> isRemote = nodeId -> host.getZones().areRemote(host.getNodeId(), nodeId);
+    if (group.isLeader()) {
+      return group.getHostPeerIds().stream().allMatch(isRemote)
+          ? SegmentSharing.Role.ALONE
+          : SegmentSharing.Role.OFFERS;
+    }
+    return isRemote.test(group.getLeaderId())
+        ? SegmentSharing.Role.ALONE
+        : SegmentSharing.Role.COPIES;
   }
 
   /** Starts the copy of the next offered seal, or else sets {@link #uncopiedMark} to its end. */

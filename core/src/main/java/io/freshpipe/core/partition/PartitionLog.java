@@ -289,6 +289,9 @@ public final class PartitionLog implements RaftListener {
 
   @Override
   public void onSegmentOffer(int peerId, byte[] payload) {
+    if (host.getZones().areRemote(host.getNodeId(), peerId)) {
+      return;
+    }
     try {
       history.getSharing().addOffer(peerId, SegmentOffer.decode(payload));
     } catch (MalformedDataException _) {

@@ -1,6 +1,7 @@
 package io.freshpipe.core.partition;
 
 import io.freshpipe.core.admission.BackgroundScheduler;
+import io.freshpipe.core.raft.ZoneLayout;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.protocol.PartitionKeys;
@@ -33,6 +34,8 @@ public interface StageHost {
 
   /** Returns whether index nodes serve the reads, and subscribe to the log over the network. */
   boolean hasIndexNodes();
+
+  ZoneLayout getZones();
 
   /**
    * Returns whether a peer frame since {@code sinceNanos} has named metadata that this node lacks.

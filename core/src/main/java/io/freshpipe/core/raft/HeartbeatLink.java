@@ -24,12 +24,16 @@ final class HeartbeatLink {
   /** Within this time, the peer's heartbeats count a leadership that was transferred to it. */
   private static final long RESERVATION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A longer round trip is a fault on any route. */
+  private static final long MAX_DISTANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
+
   final int peerId;
   private final RoundTripMonitor roundTrips;
   boolean isDue;
   long lastUsedNanos;
   boolean isLosingPackets;
 
+  private long minRoundTripNanos = Long.MAX_VALUE;
   private long sentCount;
   private long answerDeadlineNanos;
   private long gapCount;
@@ -174,6 +178,22 @@ final class HeartbeatLink {
     return hasLoss;
   }
 
+  void measureDistance(long roundTripNanos) {
+    minRoundTripNanos = Math.clamp(roundTripNanos, 0, minRoundTripNanos);
+  }
+
+  void resetDistance() {
+    minRoundTripNanos = Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns the part of a round trip that is no sign of a fault: for a remote peer, the shortest
+   * since the leader zones were set.
+   */
+  long getDistanceNanos() {
+    return minRoundTripNanos <= MAX_DISTANCE_NANOS ? minRoundTripNanos : 0;
+  }
+
   private PeerShard getPeerShard(FrameStamp frameStamp) {
     return peerShards.computeIfAbsent(frameStamp.senderShard(), _ -> new PeerShard());
   }
@@ -265,12 +285,13 @@ final class HeartbeatLink {
 
   /**
    * Returns whether each of the peer's shards that a group polls has echoed {@code minNanos}, less
-   * its pacing interval.
+   * its pacing interval and distance.
    */
   boolean hasEchoesSince(long minNanos, long nowNanos) {
     for (PeerShard sender : peerShards.values()) {
       if (nowNanos - sender.lastUsedNanos < MAX_POLL_INTERVAL_NANOS
-          && (sender.stamp == null || sender.stamp.echoNanos() < minNanos - getPeerPacingNanos())) {
+          && (sender.stamp == null
+              || sender.stamp.echoNanos() < minNanos - getPeerPacingNanos() - getDistanceNanos())) {
         return false;
       }
     }

@@ -33,6 +33,8 @@ public final class Heartbeats {
   private final LeadershipBackoff backoff = new LeadershipBackoff();
   private final LeadershipCapacity capacity = new LeadershipCapacity();
   private final StallDetector stalls = new StallDetector();
+  private ZoneLayout zones = ZoneLayout.NONE;
+  private int nodeId;
   private long pacingIntervalNanos;
   private long silenceEndNanos = Long.MAX_VALUE;
   private long graceEndNanos;
@@ -49,6 +51,23 @@ public final class Heartbeats {
   /** {@code isLosingPackets} takes a peer's id. */
   public Heartbeats(IntPredicate isLosingPackets) {
     this.isLosingPackets = isLosingPackets;
+  }
+
+  public ZoneLayout getZones() {
+    return zones;
+  }
+
+  /** Takes the layout of each metadata version. Distances are measured anew if it has changed. */
+  public void setZones(ZoneLayout newZones, int ownId) {
+    if (!newZones.leaderZones().equals(zones.leaderZones())) {
+      links.values().forEach(HeartbeatLink::resetDistance);
+    }
+    zones = newZones;
+    nodeId = ownId;
+    capacity.setLeaderShare(
+        zones.leaderZones().isEmpty()
+            ? LeadershipCapacity.BALANCED_SHARE
+            : zones.isListed(ownId) ? 1 : 0);
   }
 
   public void setWarmingUp(boolean isWarmingUp) {
@@ -218,8 +237,13 @@ public final class Heartbeats {
 
   public void onHeartbeat(Heartbeat heartbeat, FrameStamp stamp) {
     long echoNanos = Math.max(stamp.echoNanos(), heartbeat.load().pacedEchoNanos());
-    roundTrips.addSample(stamp.receivedNanos() - echoNanos, stamp.receivedNanos());
-    hasLoss |= getLink(stamp.senderId()).receiveHeartbeat(heartbeat, stamp);
+    long roundTripNanos = stamp.receivedNanos() - echoNanos;
+    HeartbeatLink link = getLink(stamp.senderId());
+    if (zones.areRemote(nodeId, link.peerId) && stamp.echoNanos() != 0) {
+      link.measureDistance(roundTripNanos);
+    }
+    roundTrips.addSample(roundTripNanos - link.getDistanceNanos(), stamp.receivedNanos());
+    hasLoss |= link.receiveHeartbeat(heartbeat, stamp);
     if (heartbeat.requestsAnswer()) {
       scheduleHeartbeat(stamp.senderId());
     }
@@ -254,9 +278,10 @@ public final class Heartbeats {
     return Math.min(nowNanos, silenceEndNanos);
   }
 
-  /** See {@link RoundTripMonitor#computeTimeoutExtensionNanos}. */
+  /** Returns {@link RoundTripMonitor#computeTimeoutExtensionNanos} plus the longest distance. */
   long computeTimeoutExtensionNanos() {
-    return roundTrips.computeTimeoutExtensionNanos();
+    return roundTrips.computeTimeoutExtensionNanos()
+        + links.values().stream().mapToLong(HeartbeatLink::getDistanceNanos).max().orElse(0);
   }
 
   /** Returns the upper median. It includes silent peers, since this node may just have stalled. */

@@ -26,6 +26,10 @@ final class LeadershipCapacity {
 
   private static final int REPLICAS_PER_GROUP = 3;
 
+  /** Each survivor of three nodes must lead half of its replicas anyway. */
+  static final double BALANCED_SHARE = 0.5;
+
+  private double leaderShare = BALANCED_SHARE;
   private int replicaCount;
   private int leaderCount;
   private int loadPercent;
@@ -34,6 +38,11 @@ final class LeadershipCapacity {
   // Until then, slow lookups or the shard's own transfers show that it has no spare capacity.
   private long exhaustionEndNanos = Long.MIN_VALUE;
   private long nextSheddingNanos = Long.MIN_VALUE;
+
+  /** Takes the fraction of its replicas that the shard may lead for slow peers. */
+  void setLeaderShare(double share) {
+    leaderShare = share;
+  }
 
   void addReplicas(int delta) {
     replicaCount += delta;
@@ -71,6 +80,10 @@ final class LeadershipCapacity {
   }
 
   boolean isSaturated() {
+    return isSaturated(loadPercent);
+  }
+
+  static boolean isSaturated(int loadPercent) {
     return loadPercent > SATURATED_PERCENT;
   }
 
@@ -83,11 +96,10 @@ final class LeadershipCapacity {
     exhaustionEndNanos = Math.max(exhaustionEndNanos, nowNanos + SLOW_LOOKUP_RETENTION_NANOS);
   }
 
-  /** The limit is half of the replicas, which each survivor of three nodes must lead anyway. */
   int computeSpareCount(long nowNanos) {
     return isShortOfCpu() || nowNanos < exhaustionEndNanos
         ? 0
-        : Math.max(0, Math.ceilDiv(replicaCount, 2) - leaderCount);
+        : Math.max(0, (int) Math.ceil(leaderShare * replicaCount) - leaderCount);
   }
 
   boolean allowsShedding(long nowNanos) {

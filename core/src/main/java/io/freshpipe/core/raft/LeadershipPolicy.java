@@ -25,6 +25,7 @@ final class LeadershipPolicy {
       RaftLog log,
       long nowNanos) {
     int leaderId = host.getNodeId();
+    ZoneLayout zones = host.getHeartbeats().getZones();
     Transfer best = null;
     int bestRank = Integer.MAX_VALUE;
     for (FollowerProgress follower : leadership.getFollowers()) {
@@ -34,15 +35,18 @@ final class LeadershipPolicy {
       boolean isPreferred =
           rank < target.getRank(leaderId)
               && leadership.allowsPreferredTransfer(nowNanos)
-              && (isLeaving
-                  || !host.getHeartbeats().getCapacity().isLessBusyThan(follower.getLoadPercent()));
+              && (isLeaving || !isTooBusy(follower, host));
       TransferReason reason =
           findReason(host.getHeartbeats(), impairment, follower, isPreferred, nowNanos);
       if (reason == null) {
         continue;
       }
-      // A node's own partitions need no spare capacity.
-      boolean isPlaced = reason == TransferReason.PREFERRED_LEADER && (rank == 0 || isLeaving);
+      // A node's own partitions need no spare capacity, and nor do those of its zone.
+      boolean isPlaced =
+          reason == TransferReason.PREFERRED_LEADER
+              && (rank == 0
+                  || isLeaving
+                  || zones.getRank(follower.nodeId) < zones.getRank(leaderId));
       if (!isPlaced && !follower.hasSpareCapacity(nowNanos)) {
         if (reason.needsSpareCapacity()) {
           continue;
@@ -60,6 +64,18 @@ final class LeadershipPolicy {
       }
     }
     return best;
+  }
+
+  /**
+   * A leader zone is busier than the others by design, so only saturation keeps a leadership from
+   * it. Even that costs less than a leader outside the leader zones.
+   */
+  private static boolean isTooBusy(FollowerProgress follower, RaftHost host) {
+    ZoneLayout zones = host.getHeartbeats().getZones();
+    int loadPercent = follower.getLoadPercent();
+    return host.getHeartbeats().getCapacity().isLessBusyThan(loadPercent)
+        && (zones.getRank(follower.nodeId) == zones.getRank(host.getNodeId())
+            || (zones.isListed(host.getNodeId()) && LeadershipCapacity.isSaturated(loadPercent)));
   }
 
   /** A transfer stops writes for up to three of the successor's syncs, so it must gain more. */

@@ -7,6 +7,7 @@ import io.freshpipe.core.rowstore.RowBase;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.view.BuildStatus.Phase;
+import io.freshpipe.protocol.catalog.ViewState;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -68,6 +69,10 @@ final class SharedBuild {
 
   /** Records a peer's status, and returns whether its phase is new. */
   boolean receiveStatus(int peerId, BuildStatus status) {
+    // Each region has the history, so a replay's bases need not cross the link between them.
+    if (job.getState() != ViewState.READY && host.getZones().areRemote(host.getNodeId(), peerId)) {
+      return false;
+    }
     PeerBuild peer = peers.get(peerId);
     boolean isNewPhase = peer == null || !peer.isInPhase(status.phase());
     if (peer != null) {

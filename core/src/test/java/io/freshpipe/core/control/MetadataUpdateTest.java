@@ -87,7 +87,7 @@ class MetadataUpdateTest {
             .toList();
 
     assertThat(
-            new ClusterStatus.Topology(List.of(), partitions)
+            new ClusterStatus.Topology(List.of(), partitions, List.of())
                 .selectDetail(ClusterStatus.Detail.CONDENSED)
                 .partitions())
         .hasSize(1000)

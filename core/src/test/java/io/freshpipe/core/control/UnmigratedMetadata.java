@@ -3,6 +3,7 @@ package io.freshpipe.core.control;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** Gives a stopped node the catalog of an earlier release. */
@@ -39,6 +40,7 @@ public final class UnmigratedMetadata {
             metadata.recordedStarts(),
             metadata.secondLevelTimeMillis(),
             metadata.split(),
-            null));
+            null,
+            List.of()));
   }
 }

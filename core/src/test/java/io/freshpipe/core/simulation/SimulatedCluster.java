@@ -37,6 +37,7 @@ final class SimulatedCluster implements AutoCloseable {
   private final ObjectStorage objectStorage;
   private final IntUnaryOperator machineNumbers;
   private IntFunction<String> bootIds = _ -> null;
+  private final IntFunction<String> zones;
   private final IntUnaryOperator shardCounts;
   private final Timeline timeline = new Timeline();
   private final SimulatedNetwork network;
@@ -104,6 +105,41 @@ final class SimulatedCluster implements AutoCloseable {
       ObjectStorage storage,
       RestorePoint restorePoint,
       int maxFeatureLevel) {
+    this(
+        random,
+        shape,
+        machineNumbers,
+        shardCounts,
+        storage,
+        restorePoint,
+        maxFeatureLevel,
+        _ -> "zone");
+  }
+
+  /** {@code zones} maps a node id to its zone. */
+  static SimulatedCluster createInZones(
+      RandomGenerator random, Shape shape, int shardCount, IntFunction<String> zones) {
+    return new SimulatedCluster(
+        random,
+        shape,
+        IntUnaryOperator.identity(),
+        _ -> shardCount,
+        null,
+        null,
+        FeatureLevels.SUPPORTED.max(),
+        zones);
+  }
+
+  private SimulatedCluster(
+      RandomGenerator random,
+      Shape shape,
+      IntUnaryOperator machineNumbers,
+      IntUnaryOperator shardCounts,
+      ObjectStorage storage,
+      RestorePoint restorePoint,
+      int maxFeatureLevel,
+      IntFunction<String> zones) {
+    this.zones = zones;
     this.maxFeatureLevel = maxFeatureLevel;
     objectStorage =
         storage == null
@@ -148,7 +184,7 @@ final class SimulatedCluster implements AutoCloseable {
     return new NodeInfo(
         new NodeAddress(nodeId, host + ":4", host + ":3", "http://" + host + ":1", host + ":2"),
         "machine-" + machineNumbers.applyAsInt(nodeId),
-        "zone",
+        zones.apply(nodeId),
         isIndexNode ? NodeRole.INDEX : NodeRole.REPLICA,
         new VersionRange(
             FeatureLevels.SUPPORTED.min(), maxFeatureLevel + (runsNextRelease ? 1 : 0)),

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -19,6 +20,7 @@ final class SimulatedNetwork {
   private final Map<Link, Long> extraDelayNanos = new HashMap<>();
   private final Map<Link, Long> lastArrivalNanos = new HashMap<>();
   private final Map<Link, List<Runnable>> heldMessages = new HashMap<>();
+  private ToLongFunction<Link> distanceNanos = _ -> 0;
   private double faultProbability;
   private boolean refusesCutLinks;
   private Set<Link> lossyLinks = Set.of();
@@ -38,6 +40,11 @@ final class SimulatedNetwork {
   /** Sets the probability of each of loss, duplication and reordering for a peer frame. */
   void setFaultProbability(double probability) {
     faultProbability = probability;
+  }
+
+  /** Adds a permanent one-way delay to each link. */
+  void setDistances(ToLongFunction<Link> newDistanceNanos) {
+    distanceNanos = newDistanceNanos;
   }
 
   /** Cuts a link until {@link #restoreLink}. */
@@ -119,6 +126,7 @@ final class SimulatedNetwork {
         timeline.getNowNanos()
             + baseDelayNanos
             + random.nextLong(baseDelayNanos)
+            + distanceNanos.applyAsLong(link)
             + extraDelayNanos.getOrDefault(link, 0L);
     timeline.schedule(
         lastArrivalNanos.merge(link, arrivalNanos, Math::max) - timeline.getNowNanos(), delivery);

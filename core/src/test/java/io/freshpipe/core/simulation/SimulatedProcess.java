@@ -52,6 +52,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
   private boolean isRunningInline;
   private long workerDueNanos = Long.MAX_VALUE;
   private long lastSyncNanos;
+  private long openedPeerFileCount;
   private long syncDurationNanos;
   private byte[] lastSentFrame = new byte[0];
 
@@ -271,7 +272,12 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
 
   @Override
   public FileStore.Reader openFile(int nodeId, String name) throws IOException {
+    openedPeerFileCount++;
     return new ForwardingReader(getPeerFiles(nodeId).openFile(name), _ -> getPeerFiles(nodeId));
+  }
+
+  long getOpenedPeerFileCount() {
+    return openedPeerFileCount;
   }
 
   private SimulatedProcess findPeer(int nodeId) {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class AdminRoutes {
   private static final String UNCONFIRMED_CATALOG_ERROR =
       "the node cannot confirm its catalog with a metadata leader";
+  private static final int MAX_LEADER_ZONE_COUNT = 100;
   private static final String VERSION_PATH = "/v1/views/{view}/versions/{version}";
 
   private final NodeGateway node;
@@ -89,7 +90,15 @@ final class AdminRoutes {
         "partition_count");
     router.addRoute(
         HttpMethod.DELETE, "/v1/split", _ -> submitCommand(new AdminCommand.CancelSplit()));
+    router.addRoute(HttpMethod.POST, "/v1/leader-zones", this::setLeaderZones);
     router.addRoute(HttpMethod.POST, "/v1/partitions/{partition}/recover", this::recoverReplicas);
+  }
+
+  private CompletableFuture<ApiResponse> setLeaderZones(ApiRequest request) {
+    List<String> zones =
+        JsonObjectReader.parseBody(request.body(), List.of("zones"))
+            .getStrings("zones", MAX_LEADER_ZONE_COUNT);
+    return submitCommand(new AdminCommand.SetLeaderZones(zones));
   }
 
   /** A cluster that has no table may have a metadata leader that cannot decode the command. */

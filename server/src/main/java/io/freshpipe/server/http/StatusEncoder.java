@@ -52,6 +52,15 @@ final class StatusEncoder {
             .orElse(null));
     writeNodeId(json, "metadata_leader", status.metadataLeaderId());
     writeSplit(json, status.split());
+    json.writePOJOProperty(
+        "leader_zones",
+        status.zones().stream()
+            .filter(ClusterStatus.Zone::isLeaderZone)
+            .map(ClusterStatus.Zone::name)
+            .toList());
+    json.writeArrayPropertyStart("zones");
+    status.zones().forEach(zone -> writeZone(json, zone));
+    json.writeEndArray();
     json.writeArrayPropertyStart("nodes");
     status.nodes().forEach(node -> writeNode(json, node));
     json.writeEndArray();
@@ -161,6 +170,16 @@ final class StatusEncoder {
 
   static String formatStage(Stage stage) {
     return stage.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static void writeZone(JsonGenerator json, ClusterStatus.Zone zone) {
+    json.writeStartObject();
+    json.writeStringProperty("zone", zone.name());
+    json.writeNumberProperty("node_count", zone.nodeCount());
+    json.writeNumberProperty("reporting_node_count", zone.reportingNodeCount());
+    json.writeNumberProperty("leader_count", zone.leaderCount());
+    writeQuantity(json, "lag_ms", zone.lagMillis());
+    json.writeEndObject();
   }
 
   private static void writeNode(JsonGenerator json, ClusterStatus.Node node) {

@@ -2,6 +2,7 @@ package io.freshpipe.server.topic;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.raft.ZoneLayout;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.SourcePart;
 import java.util.ArrayList;
@@ -20,8 +21,10 @@ record ReaderAssignment(StreamSchema stream, SourcePart part, int anchorPartitio
    */
   static List<ReaderAssignment> listAssignments(ClusterMetadata metadata) {
     Map<Integer, Integer> anchorsByNode = new TreeMap<>();
+    ZoneLayout zones = metadata.createZoneLayout();
     for (int partition = 0; partition < metadata.getPartitionCount(); partition++) {
-      anchorsByNode.putIfAbsent(metadata.getPlacement(partition).target().getFirst(), partition);
+      anchorsByNode.putIfAbsent(
+          zones.sortNodes(metadata.getPlacement(partition).target()).getFirst(), partition);
     }
     List<Integer> anchors = List.copyOf(anchorsByNode.values());
     int partCount = Math.min(anchors.size(), SourcePart.MAX_COUNT);

@@ -706,6 +706,24 @@ paths:
         "200": {$ref: "#/components/responses/CommandResult"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/leader-zones:
+    post:
+      operationId: setLeaderZones
+      summary: Makes the first listed zone that can lead a partition do so. An empty list restores balancing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [zones]
+              additionalProperties: false
+              properties:
+                zones: {type: array, maxItems: 100, uniqueItems: true, items: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/CommandResult"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/upgrade/finalize:
     post:
       operationId: finalizeUpgrade
@@ -1009,6 +1027,18 @@ components:
         restored_at: {type: [string, "null"], format: date-time, description: The last restore from a backup.}
         partition_count: {type: integer}
         metadata_leader: {type: [integer, "null"]}
+        leader_zones: {type: array, description: The most preferred first., items: {type: string}}
+        zones:
+          description: The leader zones in their order, and then the others by name. Empty while the metadata leader runs release 0.4.0.
+          type: array
+          items:
+            type: object
+            properties:
+              zone: {type: string}
+              node_count: {type: integer}
+              reporting_node_count: {type: integer}
+              leader_count: {type: integer}
+              lag_ms: {type: [integer, "null"], description: The oldest index watermark that the zone's nodes report.}
         split:
           type: [object, "null"]
           description: Null unless partitions are being split.

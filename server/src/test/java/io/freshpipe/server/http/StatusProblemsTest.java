@@ -164,7 +164,8 @@ class StatusProblemsTest {
         new ClusterStatus.Split(PartitionSplit.Phase.COPYING, 2, 0, "copying", problem);
     return StatusProblems.listProblems(
         new ClusterStatus(
-            "test", 1, 1, 1, null, List.of(), List.of(), List.of(), split, null, null, null),
+            "test", 1, 1, 1, null, List.of(), List.of(), List.of(), split, null, null, null,
+            List.of()),
         List.of());
   }
 
@@ -172,7 +173,19 @@ class StatusProblemsTest {
   void placementProblemIsAWarning() {
     ClusterStatus status =
         new ClusterStatus(
-            "test", 1, 1, 1, null, List.of(), List.of(), List.of(), null, null, null, "No space");
+            "test",
+            1,
+            1,
+            1,
+            null,
+            List.of(),
+            List.of(),
+            List.of(),
+            null,
+            null,
+            null,
+            "No space",
+            List.of());
     assertThat(StatusProblems.listProblems(status, List.of()))
         .containsExactly(new StatusProblems.Problem(StatusProblems.Severity.WARNING, "No space"));
   }

@@ -4,7 +4,7 @@ import { createElement, getElement, updateChildren } from "./dom.js";
 import { BUDGET_MS, formatCount, formatDuration, MAX_REPLICA_AGE_MS, selectTone } from "./format.js";
 import { renderViewChoices } from "./lookup.js";
 import { getAge, renderHeatMap, renderStages, sortOldestFirst } from "./partitions.js";
-import { getSourceAge, isSourceStale, renderActivity, renderNodes, renderSources, renderTopics, renderViews } from "./tables.js";
+import { getSourceAge, isSourceStale, renderActivity, renderNodes, renderSources, renderTopics, renderViews, renderZones } from "./tables.js";
 import { renderVersionChoices } from "./versions.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -97,6 +97,7 @@ async function refreshPage() {
     renderVersionChoices(status.views.filter((view) => !isTable(view)));
     renderActivity(status);
     renderNodes(status.nodes);
+    renderZones(status);
     renderSources(sources);
     renderTopics(status.topics ?? []);
     // The stages wait for other nodes, whose silence does not outdate this node's status.

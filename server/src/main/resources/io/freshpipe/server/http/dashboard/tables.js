@@ -47,6 +47,18 @@ export function renderNodes(nodes) {
   updateChildren(getElement("nodes"), createTable(["Id", "State", "Leads", "Row memory", "Free disk"], rows));
 }
 
+export function renderZones({ zones, leader_zones: leaderZones }) {
+  getElement("zone-section").hidden = zones.length < 2;
+  const rows = zones.map((zone) => [
+    createElement("bdi", {}, escapeControls(zone.zone)),
+    String(leaderZones.indexOf(zone.zone) + 1 || "none"),
+    `${zone.reporting_node_count} of ${zone.node_count}`,
+    formatCount(zone.leader_count),
+    zone.lag_ms == null ? createBadge("no report", "bad") : createBadge(formatDuration(zone.lag_ms), selectTone(zone.lag_ms, BUDGET_MS)),
+  ]);
+  updateChildren(getElement("zones"), createTable(["Zone", "Leader order", "Reporting nodes", "Leads", "Lag"], rows));
+}
+
 export const getSourceAge = (source) => source.age_ms ?? Infinity;
 
 export const isSourceStale = (source, partitionId) =>
