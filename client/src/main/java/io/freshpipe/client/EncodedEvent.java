@@ -394,7 +394,12 @@ public final class EncodedEvent {
   }
 
   public boolean hasRecord(String entity) {
-    return records.stream().anyMatch(record -> record.entity().equals(entity));
+    for (KeyRecord record : records) {
+      if (record.entity().equals(entity)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Nullable EventLayout getLayout() {

@@ -77,6 +77,10 @@ public record KeyRead(
     return new KeyRead(view, version, null, Collections.emptyList(), List.of(), true);
   }
 
+  public KeyRead withKey(@Nullable String newKey) {
+    return new KeyRead(view, version, newKey, group, features, usesEventKey);
+  }
+
   public KeyRead withGroup(@Nullable Object... parts) {
     return new KeyRead(view, version, key, Arrays.asList(parts), features, usesEventKey);
   }

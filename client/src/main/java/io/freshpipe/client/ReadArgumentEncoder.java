@@ -26,6 +26,12 @@ public final class ReadArgumentEncoder {
   /** Throws {@link IllegalArgumentException} if a value does not fit {@code view}. */
   public static ReadArguments encode(
       ViewDefinition view, KeyRead read, Map<String, @Nullable Object> request) {
+    if (view.groupBy().isEmpty()
+        && view.request().isEmpty()
+        && read.group().isEmpty()
+        && read.features().isEmpty()) {
+      return ReadArguments.NONE;
+    }
     return new ReadArguments(
         read.usesEventKey() && read.group().isEmpty()
             ? List.of()

@@ -47,8 +47,8 @@ public final class Session {
   // Lower limits for omitted partitions, such as writes that a read in flight may lack.
   private final Map<Integer, Long> omittedWriteOffsets = new HashMap<>();
   private final Map<EntityKey, KeyFloor> floors = new HashMap<>();
-  // Ordered by their last use.
-  private final Map<DecisionRecord, FirstSend> firstSends = new LinkedHashMap<>();
+  // Ordered by their use. A later use of the same event supersedes an entry.
+  private final Deque<FirstSend> firstSends = new ArrayDeque<>(0);
   // Those of the session's token, by their numbers there.
   private final Map<Integer, Long> importedFirstSends = new LinkedHashMap<>();
   private boolean hasOmittedPartitions;
@@ -94,9 +94,18 @@ public final class Session {
    * The offset that the session had observed when a decision's event was first sent. It keeps
    * {@code floor}, which has the key's results since then.
    */
-  private record FirstSend(long observedOffset, KeyFloor floor, long usedAtNanos) {
-    long getMinPosition() {
-      return Math.max(observedOffset, floor.offset);
+  private static final class FirstSend {
+    final DecisionRecord record;
+    final long observedOffset;
+    final KeyFloor floor;
+    final long usedAtNanos;
+    boolean isSuperseded;
+
+    FirstSend(DecisionRecord record, long observedOffset, KeyFloor floor, long usedAtNanos) {
+      this.record = record;
+      this.observedOffset = observedOffset;
+      this.floor = floor;
+      this.usedAtNanos = usedAtNanos;
     }
   }
 
@@ -109,9 +118,46 @@ public final class Session {
     private final EntityKey id;
     private long offset;
     private int readCount;
+    // Most keys have one event in the time for which first sends are kept, and so need no map.
+    private @Nullable FirstSend newestSend;
+    private Map<DecisionRecord, FirstSend> earlierSends = Map.of();
 
     private KeyFloor(EntityKey id) {
       this.id = id;
+    }
+
+    public boolean hasKey(int entityId, String key) {
+      return id.entityId() == entityId && id.key().equals(key);
+    }
+
+    private @Nullable FirstSend findSend(DecisionRecord record) {
+      if (newestSend != null && newestSend.record.equals(record)) {
+        return newestSend;
+      }
+      return earlierSends.isEmpty() ? null : earlierSends.get(record);
+    }
+
+    private void addSend(FirstSend send) {
+      FirstSend previous = findSend(send.record);
+      if (previous == null) {
+        readCount++;
+      } else {
+        previous.isSuperseded = true;
+        removeSend(previous);
+      }
+      if (newestSend != null) {
+        earlierSends = earlierSends.isEmpty() ? new HashMap<>() : earlierSends;
+        earlierSends.put(newestSend.record, newestSend);
+      }
+      newestSend = send;
+    }
+
+    private void removeSend(FirstSend send) {
+      if (send.equals(newestSend)) {
+        newestSend = null;
+      } else {
+        earlierSends.remove(send.record);
+      }
     }
 
     public long getOffset() {
@@ -218,14 +264,19 @@ public final class Session {
   /** Writes the most recent ones, newest first. */
   private void writeFirstSends(ByteWriter body) {
     Map<Integer, Long> offsetsByNumber = new LinkedHashMap<>(importedFirstSends);
-    firstSends.entrySet().stream()
-        .skip(Math.max(0, firstSends.size() - MAX_TOKEN_FIRST_SENDS))
-        .forEach(
-            entry -> {
-              int number = entry.getKey().computeTokenNumber();
-              offsetsByNumber.remove(number);
-              offsetsByNumber.put(number, entry.getValue().getMinPosition());
-            });
+    Deque<FirstSend> recentSends = new ArrayDeque<>(0);
+    for (Iterator<FirstSend> sends = firstSends.descendingIterator();
+        sends.hasNext() && recentSends.size() < MAX_TOKEN_FIRST_SENDS; ) {
+      FirstSend send = sends.next();
+      if (!send.isSuperseded) {
+        recentSends.push(send);
+      }
+    }
+    for (FirstSend send : recentSends) {
+      int number = send.record.computeTokenNumber();
+      offsetsByNumber.remove(number);
+      offsetsByNumber.put(number, Math.max(send.observedOffset, send.floor.offset));
+    }
     List<Map.Entry<Integer, Long>> entries = new ArrayList<>(offsetsByNumber.entrySet());
     for (int count = 1; count <= Math.min(entries.size(), MAX_TOKEN_FIRST_SENDS); count++) {
       body.writeVarLong(entries.get(entries.size() - count).getKey());
@@ -255,18 +306,13 @@ public final class Session {
    * Returns the lowest offset of a {@code before_write} result for {@code record}: the highest one
    * that the session is known to have observed in {@code partition} before the event's first send.
    * A retry continues a call that began or ended within the staleness budget, or that the session's
-   * token names. For the routing core.
+   * token names. {@code floor} is that of a running read of the key. For the routing core.
    */
   public synchronized long beginDecision(
-      DecisionRecord record, int partition, boolean isRetry, long nowNanos) {
-    Iterator<FirstSend> oldestSends = firstSends.values().iterator();
-    while (oldestSends.hasNext()) {
-      FirstSend oldest = oldestSends.next();
-      if (nowNanos - oldest.usedAtNanos() <= Limits.STALENESS_BUDGET.toNanos()) {
-        break;
-      }
-      oldest.floor().release();
-      oldestSends.remove();
+      KeyFloor floor, DecisionRecord record, int partition, boolean isRetry, long nowNanos) {
+    while (!firstSends.isEmpty()
+        && nowNanos - firstSends.element().usedAtNanos > Limits.STALENESS_BUDGET.toNanos()) {
+      removeOldestSend();
     }
     long observedOffset =
         getOffset(partition).orElse(omittedWriteOffsets.getOrDefault(partition, 0L));
@@ -275,23 +321,30 @@ public final class Session {
         // Any position may be below a result that the session has delivered.
         observedOffset = Long.MAX_VALUE;
       }
-      FirstSend firstSend = firstSends.get(record);
+      FirstSend firstSend = floor.findSend(record);
       observedOffset =
           firstSend == null
               ? importedFirstSends.getOrDefault(record.computeTokenNumber(), observedOffset)
-              : firstSend.observedOffset();
+              : firstSend.observedOffset;
     }
-    recordFirstSend(record, observedOffset, nowNanos);
+    recordFirstSend(floor, record, observedOffset, nowNanos);
     return observedOffset;
   }
 
   /** Keeps the result of {@link #beginDecision} for a retry. For the routing core. */
   public synchronized void recordFirstSend(
-      DecisionRecord record, long observedOffset, long nowNanos) {
-    FirstSend previous = firstSends.remove(record);
-    KeyFloor floor =
-        previous == null ? beginRead(record.entityId(), record.key()) : previous.floor();
-    firstSends.put(record, new FirstSend(observedOffset, floor, nowNanos));
+      KeyFloor floor, DecisionRecord record, long observedOffset, long nowNanos) {
+    FirstSend send = new FirstSend(record, observedOffset, floor, nowNanos);
+    floor.addSend(send);
+    firstSends.add(send);
+  }
+
+  private void removeOldestSend() {
+    FirstSend send = firstSends.remove();
+    if (!send.isSuperseded) {
+      send.floor.removeSend(send);
+      send.floor.release();
+    }
   }
 
   /** Returns the newest id under which the offsets may have been written. For the routing core. */
@@ -370,8 +423,9 @@ public final class Session {
     hasUnreportedReset |= hasOmittedPartitions;
     offsets.clear();
     omittedWriteOffsets.clear();
-    firstSends.values().forEach(firstSend -> firstSend.floor().release());
-    firstSends.clear();
+    while (!firstSends.isEmpty()) {
+      removeOldestSend();
+    }
     importedFirstSends.clear();
     floors.values().forEach(floor -> floor.offset = 0);
   }

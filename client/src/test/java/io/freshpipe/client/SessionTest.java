@@ -134,9 +134,12 @@ class SessionTest {
     session.enterPartitionCount(4);
     Session.DecisionRecord record = new Session.DecisionRecord(1, 1, "c-1", "a");
 
-    assertThat(session.beginDecision(record, 3, /* isRetry= */ true, 0))
+    assertThat(
+            session.beginDecision(session.beginRead(1, "c-1"), record, 3, /* isRetry= */ true, 0))
         .isGreaterThanOrEqualTo(179);
-    assertThat(session.beginDecision(record, 3, /* isRetry= */ false, 0)).isZero();
+    assertThat(
+            session.beginDecision(session.beginRead(1, "c-1"), record, 3, /* isRetry= */ false, 0))
+        .isZero();
   }
 
   @Test

@@ -108,8 +108,8 @@ public final class HistoryChecker {
 
   /** Checks the outcomes of one batch, which are in the order of its events. */
   public void checkBatch(List<WriteOutcome> outcomes, long sentNanos, long receivedNanos) {
-    Map<Long, Long> batchOffsets = HashMap.newHashMap(outcomes.size());
-    for (WriteOutcome outcome : outcomes) {
+    for (int index = 0; index < outcomes.size(); index++) {
+      WriteOutcome outcome = outcomes.get(index);
       for (int slot = 0; slot < outcome.write().keyWrites.length; slot++) {
         KeyWrite write = outcome.write().keyWrites[slot];
         if (!shard.ownsKey(write.keySpace, write.keyIndex)) {
@@ -118,7 +118,12 @@ public final class HistoryChecker {
         write.hasOutcome = true;
         switch (outcome.status()) {
           case ACCEPTED -> {
-            checkOrder(write, outcome.offsets()[slot], batchOffsets, sentNanos, receivedNanos);
+            checkOrder(
+                write,
+                outcome.offsets()[slot],
+                outcomes.subList(0, index),
+                sentNanos,
+                receivedNanos);
             recordAcknowledgment(write, outcome.offsets()[slot], true, receivedNanos);
             if (eventTimeChecker != null) {
               eventTimeChecker.recordWrite(write, outcome.offsets()[slot]);
@@ -143,14 +148,18 @@ public final class HistoryChecker {
   private void checkOrder(
       KeyWrite write,
       long offset,
-      Map<Long, Long> batchOffsets,
+      List<WriteOutcome> earlierOutcomes,
       long sentNanos,
       long receivedNanos) {
     OffsetHistory history = acknowledgedOffsets.get(write.keySpace.getId());
     int localIndex = shard.toLocalIndex(write.keyIndex);
     long earlierOffset = history.findOffsetAbove(localIndex, offset - 1, sentNanos);
-    Long batchOffset = batchOffsets.put((long) write.keySpace.getId() << 32 | localIndex, offset);
-    if (earlierOffset != OffsetHistory.NONE || (batchOffset != null && offset <= batchOffset)) {
+    // The history has the batch's earlier offsets, so most writes need no search.
+    long batchOffset =
+        history.findOffsetAbove(localIndex, offset - 1, Long.MAX_VALUE) == OffsetHistory.NONE
+            ? OffsetHistory.NONE
+            : findLastOffset(earlierOutcomes, write);
+    if (earlierOffset != OffsetHistory.NONE || offset <= batchOffset) {
       reportWrite(
           Violation.Kind.WRITE_ORDER,
           write,
@@ -160,6 +169,21 @@ public final class HistoryChecker {
                   .formatted(offset, earlierOffset));
     }
     history.recordOffset(localIndex, receivedNanos, offset);
+  }
+
+  /** Returns the offset of the last accepted event that has the key of {@code write}. */
+  private static long findLastOffset(List<WriteOutcome> outcomes, KeyWrite write) {
+    for (WriteOutcome outcome : outcomes.reversed()) {
+      KeyWrite[] keyWrites = outcome.write().keyWrites;
+      for (int slot = 0; slot < keyWrites.length; slot++) {
+        if (keyWrites[slot].keyIndex == write.keyIndex
+            && keyWrites[slot].keySpace.equals(write.keySpace)
+            && outcome.status() == WriteOutcome.Status.ACCEPTED) {
+          return outcome.offsets()[slot];
+        }
+      }
+    }
+    return OffsetHistory.NONE;
   }
 
   private void recordAcknowledgment(

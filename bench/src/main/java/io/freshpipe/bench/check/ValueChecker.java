@@ -6,7 +6,6 @@ import io.freshpipe.bench.workload.ViewModel;
 import io.freshpipe.bench.workload.Workload;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the answers for sampled keys with the oracle, once no answer with a lower offset can
@@ -28,7 +28,7 @@ final class ValueChecker {
   private record Pending(SampledKey key, long offset, long receivedNanos, long dueNanos) {}
 
   private final List<Map<Integer, ViewOracle>> oraclesByKeySpace = new ArrayList<>();
-  private final List<Map<Integer, SampledKey>> keysByKeySpace = new ArrayList<>();
+  private final List<@Nullable SampledKey[]> keysByKeySpace = new ArrayList<>();
   private final List<ViewOracle> oracles = new ArrayList<>();
   private final Queue<Pending> pending = new ArrayDeque<>();
   private final Set<String> checkedVersions = new HashSet<>();
@@ -39,9 +39,9 @@ final class ValueChecker {
 
   ValueChecker(Workload workload, Consumer<Violation> violations) {
     this.violations = violations;
-    for (int id = 0; id < workload.getKeySpaces().size(); id++) {
+    for (KeySpace keySpace : workload.getKeySpaces()) {
       oraclesByKeySpace.add(new TreeMap<>());
-      keysByKeySpace.add(new HashMap<>());
+      keysByKeySpace.add(new SampledKey[keySpace.toSampleIndex(keySpace.getSize()) + 1]);
     }
     for (ViewModel view : workload.getViews()) {
       oracles.add(new ViewOracle(workload, view));
@@ -50,9 +50,14 @@ final class ValueChecker {
   }
 
   SampledKey getKey(KeySpace keySpace, int keyIndex) {
-    return keysByKeySpace
-        .get(keySpace.getId())
-        .computeIfAbsent(keyIndex, _ -> new SampledKey(oraclesByKeySpace.get(keySpace.getId())));
+    @Nullable SampledKey[] keys = keysByKeySpace.get(keySpace.getId());
+    int sampleIndex = keySpace.toSampleIndex(keyIndex);
+    SampledKey key = keys[sampleIndex];
+    if (key == null) {
+      key = new SampledKey(oraclesByKeySpace.get(keySpace.getId()));
+      keys[sampleIndex] = key;
+    }
+    return key;
   }
 
   void offerAnswer(Answer answer) {

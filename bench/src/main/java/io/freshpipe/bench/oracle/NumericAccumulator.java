@@ -11,6 +11,9 @@ final class NumericAccumulator extends Accumulator {
   // The buckets from windowStart on, combined, since a busy key is read many times in each bucket.
   private Moments window = new Moments();
   private long windowStart = Long.MAX_VALUE;
+  // The last sample's bucket, which most samples share.
+  private long lastBucket = Long.MIN_VALUE;
+  private Moments lastMoments = window;
 
   NumericAccumulator(Feature feature) {
     super(feature);
@@ -19,7 +22,11 @@ final class NumericAccumulator extends Accumulator {
   @Override
   void addSample(Sample sample) {
     long bucket = feature.computeBucket(sample.source().event().computeWindowTime());
-    buckets.computeIfAbsent(bucket, _ -> new Moments()).addValue(sample.value());
+    if (bucket != lastBucket) {
+      lastBucket = bucket;
+      lastMoments = buckets.computeIfAbsent(bucket, _ -> new Moments());
+    }
+    lastMoments.addValue(sample.value());
     if (bucket >= windowStart) {
       window.addValue(sample.value());
     }
@@ -28,6 +35,7 @@ final class NumericAccumulator extends Accumulator {
   @Override
   void evictBefore(long firstBucket) {
     buckets.headMap(firstBucket).clear();
+    lastBucket = Long.MIN_VALUE;
   }
 
   @Override

@@ -17,6 +17,7 @@ public final class ViewOracle {
   public static final String INCOMPLETE_FEATURES = "$incomplete";
 
   private final List<Feature> features = new ArrayList<>();
+  private final List<Accumulator> emptyAccumulators;
   private final List<String> requestNames;
   private final Map<Integer, List<Expression>> groupPartsByStream = new HashMap<>();
   private final Map<String, Expression> derived = new LinkedHashMap<>();
@@ -35,6 +36,7 @@ public final class ViewOracle {
               .map(text -> ExpressionParser.parse(text, fieldNames, "event_time"))
               .toList());
     }
+    emptyAccumulators = createAccumulators();
     requestNames =
         view.spec().request() == null ? List.of() : List.copyOf(view.spec().request().keySet());
     List<String> columnNames = new ArrayList<>(view.spec().features().keySet());
@@ -90,11 +92,13 @@ public final class ViewOracle {
         @Nullable GeneratedEvent written,
         Map<String, ? extends @Nullable Object> actual) {
       List<@Nullable Object> group = computeGroup(written);
-      List<Accumulator> accumulators =
-          Objects.requireNonNullElseGet(
-              accumulatorsByGroup.get(group), ViewOracle.this::createAccumulators);
+      List<Accumulator> accumulators = accumulatorsByGroup.getOrDefault(group, emptyAccumulators);
       List<LoggedEvent> groupEvents =
-          recent.stream().filter(logged -> computeGroup(logged.event()).equals(group)).toList();
+          recent.isEmpty()
+              ? recent
+              : recent.stream()
+                  .filter(logged -> computeGroup(logged.event()).equals(group))
+                  .toList();
       List<String> mismatches = new ArrayList<>();
       @Nullable Object[] columns = new Object[features.size() + requestNames.size()];
       for (int index = 0; written != null && index < requestNames.size(); index++) {

@@ -26,6 +26,7 @@ public final class EventGenerator {
   private final int concurrentBurstCount;
 
   private final double hotKeyShare;
+  private final double hotKeyDecisionShare;
   private final int hotKeySpaceId;
   private final int[] keys;
 
@@ -50,6 +51,7 @@ public final class EventGenerator {
 
     WorkloadFile.HotKey hotKey = file.hotKey();
     hotKeyShare = workload.getHotKeyRate() / cumulativeRates[0];
+    hotKeyDecisionShare = workload.getHotKeyDecisionShare();
     hotKeySpaceId = hotKey == null ? -1 : workload.getKeySpace(hotKey.entity()).getId();
     bursts =
         Objects.requireNonNullElse(file.bursts(), new WorkloadFile.Bursts(0, 1, 1, 1, Map.of()));
@@ -104,7 +106,7 @@ public final class EventGenerator {
 
   /** Returns a key index for each key space, by id. The next call overwrites the array. */
   public int[] sampleDecisionKeys(long elapsedMillis) {
-    sampleKeys(true, workload.getHotKeyDecisionShare(), elapsedMillis);
+    sampleKeys(true, hotKeyDecisionShare, elapsedMillis);
     return keys;
   }
 

@@ -118,6 +118,11 @@ public final class KeySpace {
     return index < hotSampleSize || index % sampleStride == firstStrideIndex;
   }
 
+  /** Numbers the sampled keys densely, in the order of their indexes. */
+  public int toSampleIndex(int index) {
+    return index < hotSampleSize ? index : hotSampleSize + index / sampleStride;
+  }
+
   /** Maps any number to a sampled key other than the hot key. */
   public int selectSampledKey(long number) {
     int index =

@@ -1,14 +1,14 @@
 package io.freshpipe.client.routing;
 
+import static io.freshpipe.client.routing.ReadResults.createSkippedResult;
+
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.DecisionTrace.Shedding;
-import io.freshpipe.client.Features;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadArgumentEncoder;
 import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
-import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.Session;
 import io.freshpipe.client.StoredKeys;
 import io.freshpipe.client.WriteStatus;
@@ -20,19 +20,21 @@ import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.RoutingTable;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The reads of one decision. They are classified together, at the instant of delivery. */
 final class Decision {
-  static final int UNKNOWN_PARTITION = -1;
+  static final int UNKNOWN_PARTITION = ReadResults.UNKNOWN_PARTITION;
+
+  /** Up to this many reads, a search finds a key's previous read faster than a map. */
+  private static final int MAX_SEARCHED_READS = 8;
 
   private record EntityKey(int entityId, String key) {}
 
@@ -53,9 +55,11 @@ final class Decision {
   private final Scheduler.Timer advanceTimer;
   private final Runnable refreshWaiter = this::resumeAfterRefresh;
   private final Runnable checkWaiter = this::start;
-  // By index in reads. A read of an unknown view has no entry.
-  private final Map<Integer, PendingRead> pendingReads = new LinkedHashMap<>();
-  private final Map<KeyRead, String> errorsByInvalidRead = new HashMap<>();
+  private final Runnable advanceRequester = this::requestAdvance;
+  // In the order of reads. A read of an unknown view has none.
+  private final List<PendingRead> pendingReads;
+  private final @Nullable PendingRead[] pendingReadsByIndex;
+  private Map<KeyRead, String> errorsByInvalidRead = Map.of();
   private final DeliveryOrder.Call orderedCall;
   // The ends of the wait for other calls' lower offsets, once it has begun.
   private long slowCallDeadline;
@@ -86,6 +90,8 @@ final class Decision {
     this.budget = budget;
     this.write = write;
     this.reads = new ArrayList<>(reads);
+    pendingReads = new ArrayList<>(reads.size());
+    pendingReadsByIndex = new PendingRead[reads.size()];
     this.options = options;
     this.session = session;
     this.callback = callback;
@@ -99,38 +105,11 @@ final class Decision {
         context
             .deliveryOrder()
             .beginCall(
-                write == null ? () -> Long.MAX_VALUE : write::findStallStart, this::requestAdvance);
+                write == null ? () -> Long.MAX_VALUE : write::findStallStart, advanceRequester);
   }
 
   static ReadResult createRefusal(KeyRead read, int partition, ReadCause cause, String error) {
-    return createEmptyResult(read, ReadStatus.REFUSED, partition, cause, error);
-  }
-
-  static ReadResult createSkippedResult(KeyRead read, @Nullable String error) {
-    return createEmptyResult(read, ReadStatus.SKIPPED, UNKNOWN_PARTITION, null, error);
-  }
-
-  private static ReadResult createEmptyResult(
-      KeyRead read,
-      ReadStatus status,
-      int partition,
-      @Nullable ReadCause cause,
-      @Nullable String error) {
-    return new ReadResult(
-        read.view(),
-        read.version(),
-        read.key(),
-        status,
-        OptionalLong.empty(),
-        0,
-        0,
-        partition,
-        NodeAddress.NO_NODE,
-        Features.EMPTY,
-        cause,
-        error,
-        read.group(),
-        false);
+    return ReadResults.createRefusal(read, partition, cause, error);
   }
 
   void start() {
@@ -217,12 +196,12 @@ final class Decision {
           reads.set(i, write.resolveKey(reads.get(i), view.definition()));
           String error = write.findReadError(reads.get(i), view.definition());
           if (error != null) {
-            errorsByInvalidRead.put(reads.get(i), error);
+            recordInvalidRead(reads.get(i), error);
           }
         }
       }
     }
-    if (table != null && !reads.stream().allMatch(KeyRead::hasNullKeyPart)) {
+    if (table != null && hasCompleteKey()) {
       historyId = table.history().getCurrentId();
       isSessionReset = session.takeUnreportedReset();
     }
@@ -230,7 +209,8 @@ final class Decision {
     areReadsShed =
         shedReason != null
             && (isCallLate || write == null || !write.hasSpareReplicas(selector, now));
-    Map<EntityKey, PendingRead> lastReadByKey = new HashMap<>();
+    Map<EntityKey, PendingRead> lastReadByKey =
+        reads.size() > MAX_SEARCHED_READS ? new HashMap<>() : null;
     for (int i = 0; i < reads.size() && !isSessionReset; i++) {
       ViewEntry view = findView(reads.get(i));
       if (view != null && !reads.get(i).hasNullKeyPart() && !isInvalid(reads.get(i))) {
@@ -244,6 +224,15 @@ final class Decision {
       times.recordWriteEnd(now);
     }
     requestAdvance();
+  }
+
+  private boolean hasCompleteKey() {
+    for (KeyRead read : reads) {
+      if (!read.hasNullKeyPart()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private @Nullable String findShedReason() {
@@ -278,7 +267,7 @@ final class Decision {
   private void startWrite(DecisionWrite event) {
     for (int i = 0; i < reads.size(); i++) {
       String error =
-          pendingReads.containsKey(i) || isShed(reads.get(i))
+          pendingReadsByIndex[i] != null || isShed(reads.get(i))
               ? null
               : refuseUnroutedRead(reads.get(i)).error();
       if (error != null) {
@@ -290,12 +279,7 @@ final class Decision {
       event.shedEvent(shedReason, startedAt, this::findRemovedName);
     } else {
       event.sendEvent(
-          session,
-          options.timeout(),
-          startedAt,
-          times,
-          this::findRemovedName,
-          this::requestAdvance);
+          session, options.timeout(), startedAt, times, this::findRemovedName, advanceRequester);
     }
   }
 
@@ -315,13 +299,13 @@ final class Decision {
   }
 
   private void startRead(
-      int index, ViewDefinition view, Map<EntityKey, PendingRead> lastReadByKey) {
+      int index, ViewDefinition view, @Nullable Map<EntityKey, PendingRead> lastReadByKey) {
     KeyRead read = reads.get(index);
     String storedKey =
         StoredKeys.findStoredKey(
             context.routing().getTable().catalog(), view, Objects.requireNonNull(read.key()));
     if (storedKey == null) {
-      errorsByInvalidRead.put(
+      recordInvalidRead(
           read,
           "the streams of view '%s' store the key '%s' both as a long and as a string; write and read it as plain digits, with no leading zero"
               .formatted(read.view(), read.key()));
@@ -334,31 +318,51 @@ final class Decision {
         arguments = write.addUnstoredFields(arguments, view);
       }
     } catch (IllegalArgumentException e) {
-      errorsByInvalidRead.put(read, "in a read of view '" + read.view() + "', " + e.getMessage());
+      recordInvalidRead(read, "in a read of view '" + read.view() + "', " + e.getMessage());
       return;
     }
     if (areReadsShed) {
       return;
     }
-    EntityKey key = new EntityKey(view.entityId(), storedKey);
     PendingRead pendingRead =
         new PendingRead(
             context,
             selector,
             read,
-            key.entityId(),
+            view.entityId(),
             storedKey,
             arguments,
             options,
             session,
-            lastReadByKey.get(key),
+            findPreviousRead(view.entityId(), storedKey, lastReadByKey),
             rank,
-            this::requestAdvance);
+            advanceRequester);
     if (write != null) {
       write.addRead(pendingRead, view.entity(), storedKey, shedReason != null, deadline);
     }
-    pendingReads.put(index, pendingRead);
-    lastReadByKey.put(key, pendingRead);
+    pendingReads.add(pendingRead);
+    pendingReadsByIndex[index] = pendingRead;
+    if (lastReadByKey != null) {
+      lastReadByKey.put(new EntityKey(view.entityId(), storedKey), pendingRead);
+    }
+  }
+
+  private @Nullable PendingRead findPreviousRead(
+      int entityId, String storedKey, @Nullable Map<EntityKey, PendingRead> lastReadByKey) {
+    if (lastReadByKey != null) {
+      return lastReadByKey.get(new EntityKey(entityId, storedKey));
+    }
+    for (int i = pendingReads.size() - 1; i >= 0; i--) {
+      if (pendingReads.get(i).hasKey(entityId, storedKey)) {
+        return pendingReads.get(i);
+      }
+    }
+    return null;
+  }
+
+  private void recordInvalidRead(KeyRead read, String error) {
+    errorsByInvalidRead = errorsByInvalidRead.isEmpty() ? new HashMap<>() : errorsByInvalidRead;
+    errorsByInvalidRead.put(read, error);
   }
 
   /** Defers to the next poll, so that all responses of a frame are seen before any is hedged. */
@@ -375,8 +379,9 @@ final class Decision {
             && historyId.equals(session.getHistoryId()))) {
       return false;
     }
-    pendingReads.values().forEach(PendingRead::cancel);
+    pendingReads.forEach(PendingRead::cancel);
     pendingReads.clear();
+    Arrays.fill(pendingReadsByIndex, null);
     lastReadings = null;
     orderedCall.setResults(List.of(), /* newIsSettled= */ false);
     start();
@@ -387,16 +392,16 @@ final class Decision {
     if (tryRestart()) {
       return;
     }
-    List<PendingRead> unsettledReads = new ArrayList<>();
-    List<ReadResult> results = new ArrayList<>();
+    List<PendingRead> unsettledReads = new ArrayList<>(0);
+    List<ReadResult> results = new ArrayList<>(0);
     long now;
     long deliveryTime;
-    budget.recordAnswers(pendingReads.values());
+    budget.recordAnswers(pendingReads);
     AnswerBudget.Refusal refusal = budget.findRefusal();
     // Another client may deliver to the same session, so the check and the advance are atomic.
     synchronized (session) {
       now = context.scheduler().getNow();
-      for (PendingRead read : pendingReads.values()) {
+      for (PendingRead read : pendingReads) {
         if (!read.checkSettled(now)) {
           unsettledReads.add(read);
         }
@@ -410,7 +415,7 @@ final class Decision {
               isStarted && unsettledReads.isEmpty() && (write == null || write.isSettled()), now);
       isComplete = refusal != null || now >= deliveryTime || context.scheduler().isClosed();
       for (int i = 0; isComplete && i < reads.size(); i++) {
-        PendingRead read = pendingReads.get(i);
+        PendingRead read = pendingReadsByIndex[i];
         results.add(read == null ? refuseUnroutedRead(reads.get(i)) : read.deliver(now, refusal));
       }
     }
@@ -418,7 +423,7 @@ final class Decision {
       advanceTimer.cancel();
       orderedCall.setResults(List.of(), /* newIsSettled= */ false);
       budget.releaseBytes();
-      pendingReads.values().forEach(PendingRead::releaseFeatures);
+      pendingReads.forEach(PendingRead::releaseFeatures);
       context.routing().cancelWaiter(refreshWaiter);
       context.offsetChecker().cancelWaiter(session, checkWaiter);
       long waitedNanos = now - startedAt;
@@ -443,7 +448,7 @@ final class Decision {
 
   /** A caller gains more from a fresh answer than from an acknowledgment with no answer. */
   private void restoreUnacknowledgedAnswers(DecisionWrite event, long now) {
-    for (PendingRead read : pendingReads.values()) {
+    for (PendingRead read : pendingReads) {
       if (read.tryRestoreUnacknowledgedAnswer(now)) {
         event.withdrawAcknowledgment();
       }
@@ -456,7 +461,7 @@ final class Decision {
   private long updateDeliveryOrder(boolean isSettled, long now) {
     List<DeliveryOrder.PendingResult> results = new ArrayList<>(0);
     if (write != null || (isSettled && !context.deliveryOrder().isEmpty())) {
-      for (PendingRead read : pendingReads.values()) {
+      for (PendingRead read : pendingReads) {
         DeliveryOrder.PendingResult result = read.findPendingResult(isSettled, now);
         if (result != null) {
           results.add(result);
@@ -470,7 +475,7 @@ final class Decision {
     times.recordSettlement(now);
     if (orderDeadline == Long.MAX_VALUE && !results.isEmpty()) {
       long remainingNanos = deadline - now;
-      for (PendingRead read : pendingReads.values()) {
+      for (PendingRead read : pendingReads) {
         remainingNanos = Math.min(remainingNanos, read.computeRemainingFreshNanos(now));
       }
       orderDeadline = now + remainingNanos / 2;

@@ -159,7 +159,7 @@ final class DecisionWrite implements RecordListener, KeyListener {
 
   private @Nullable String findMissingKeyPart(
       KeyRead read, ViewDefinition view, StreamSchema stream) {
-    if (stream.keys().stream().noneMatch(key -> key.entityId() == view.entityId())) {
+    if (stream.findKey(view.entityId()) == null) {
       return "key of entity '" + view.entity() + "'";
     }
     Catalog catalog = context.routing().getTable().catalog();
@@ -218,6 +218,9 @@ final class DecisionWrite implements RecordListener, KeyListener {
    * Throws {@link IllegalArgumentException} if a property of the event does not fit {@code view}.
    */
   BoundArguments addUnstoredFields(BoundArguments arguments, ViewDefinition view) {
+    if (view.request().isEmpty()) {
+      return arguments;
+    }
     return arguments.withValues(
         ReadArgumentEncoder.addUnstoredFields(
             arguments.values(), view, event, context.routing().getTable().catalog()));
@@ -225,40 +228,31 @@ final class DecisionWrite implements RecordListener, KeyListener {
 
   /** Returns {@code read} with the event's key if it omits its own. */
   KeyRead resolveKey(KeyRead read, ViewDefinition view) {
-    return read.usesEventKey()
-        ? new KeyRead(
-                read.view(),
-                read.version(),
-                findKey(view.entity()),
-                List.of(),
-                read.features(),
-                true)
-            .withGroup(read.group().toArray())
-        : read;
+    return read.usesEventKey() ? read.withKey(findKey(view.entity())) : read;
   }
 
   /** Returns the event's key of {@code entity}, or null if it has none. */
   private @Nullable String findKey(String entity) {
     KeyRecord record = findRecord(entity);
-    if (record == null) {
-      return null;
-    }
-    RecordCursor cursor = RecordCursor.openRecord(record.bytes());
+    return record == null ? null : decodeKey(RecordCursor.openRecord(record.bytes()));
+  }
+
+  private static String decodeKey(RecordCursor cursor) {
     return new String(
-        record.bytes(), cursor.getKeyStart(), cursor.getKeyLength(), StandardCharsets.UTF_8);
+        cursor.getArray(), cursor.getKeyStart(), cursor.getKeyLength(), StandardCharsets.UTF_8);
   }
 
   /** Gives a read the event's fields. A read of one of its keys is answered before it. */
   void addRead(
       PendingRead read, String entity, String storedKey, boolean isShed, long readDeadline) {
     KeyRecord record = findRecord(entity);
-    if (record != null && storedKey.equals(findKey(entity))) {
+    RecordCursor cursor = record == null ? null : RecordCursor.openRecord(record.bytes());
+    if (record != null && cursor != null && storedKey.equals(decodeKey(cursor))) {
       EventRecord readRecord = new EventRecord(record);
       readRecords.add(readRecord);
       read.setEventRecord(readRecord);
       read.requireLatest();
       if (event.hasRecord(entity) && !isStarted() && !isShed) {
-        RecordCursor cursor = RecordCursor.openRecord(record.bytes());
         String eventId =
             new String(
                 record.bytes(),
@@ -436,7 +430,12 @@ final class DecisionWrite implements RecordListener, KeyListener {
   }
 
   boolean isSettled() {
-    return result != null && positionReads.stream().allMatch(each -> each.read().hasEnded());
+    for (EntityRead each : positionReads) {
+      if (!each.read().hasEnded()) {
+        return false;
+      }
+    }
+    return result != null;
   }
 
   /** Ends the write as its timeout would, unless it has a result. */

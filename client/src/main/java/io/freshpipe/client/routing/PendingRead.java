@@ -3,11 +3,9 @@ package io.freshpipe.client.routing;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 
 import io.freshpipe.client.Consistency;
-import io.freshpipe.client.Features;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.Limits;
 import io.freshpipe.client.OnStale;
-import io.freshpipe.client.ReadArgumentEncoder;
 import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
@@ -25,10 +23,7 @@ import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.ViewFingerprint;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -70,7 +65,7 @@ final class PendingRead {
   // The decision's previous read of the same key, whose offset this one must not be below.
   private final @Nullable PendingRead previousRead;
   private final AttemptSchedule attempts;
-  private final Map<Integer, String> errorsByNode = new HashMap<>();
+  private final ReadFailures failures = new ReadFailures();
 
   private final BoundArguments initialArguments;
   private BoundArguments arguments;
@@ -85,12 +80,8 @@ final class PendingRead {
   private Session.@Nullable DecisionRecord decisionRecord;
   // What the session had observed when the event was first sent.
   private long firstSendOffset;
-  private boolean hasNullGroup;
-  private @Nullable String groupError;
-  private boolean isRowTooLarge;
 
   private boolean hasEnded;
-  private ReadCause failureCause = ReadCause.UNAVAILABLE;
   private long previousReadOffset;
 
   private int expiredAnswerCount;
@@ -155,6 +146,7 @@ final class PendingRead {
     synchronized (session) {
       firstSendOffset =
           session.beginDecision(
+              floor,
               record,
               computePartition(session.enterPartitionCount(partitionCount)),
               isRetry,
@@ -175,8 +167,12 @@ final class PendingRead {
   }
 
   void recordNullGroup(Response.Failure failure) {
-    hasNullGroup = true;
-    groupError = hasGroupError(failure) ? failure.message() : null;
+    failures.recordNullGroup(failure);
+  }
+
+  /** Returns whether this read is of {@code storedKey}, which is of entity {@code otherId}. */
+  boolean hasKey(int otherId, String storedKey) {
+    return floor.hasKey(otherId, storedKey);
   }
 
   int getPartition() {
@@ -202,14 +198,19 @@ final class PendingRead {
     return options.maxStaleness().toNanos();
   }
 
+  BoundArguments getArguments() {
+    return arguments;
+  }
+
   long getTimeoutNanos() {
     return options.timeout().toNanos();
   }
 
   int getAnswerBytes() {
     int byteCount = countBytes(bestAnswer);
-    for (ReadAttempt attempt : attempts.getPendingAttempts()) {
-      byteCount = Math.max(byteCount, attempt.getAnswerBytes());
+    List<ReadAttempt> pendingAttempts = attempts.getPendingAttempts();
+    for (int i = 0; i < pendingAttempts.size(); i++) {
+      byteCount = Math.max(byteCount, pendingAttempts.get(i).getAnswerBytes());
     }
     return byteCount
         + countBytes(unacknowledgedAnswer)
@@ -248,7 +249,7 @@ final class PendingRead {
               : Math.max(previousRead.previousReadOffset, previousAnswer.context().offset());
     }
     boolean needsOwnAnswer =
-        !hasNullGroup
+        !failures.hasNullGroup()
             && (positionRead == null || positionRead.needsLatestRead(now) || isPositionBehind());
     if (needsOwnAnswer) {
       adoptOvertakingAnswer(now);
@@ -259,11 +260,11 @@ final class PendingRead {
       return true;
     }
     if (bestAnswer == null) {
-      return switch (failureCause) {
+      return switch (failures.getCause()) {
         case FORBIDDEN, INVALID_REQUEST, CLUSTER_RESTORED -> true;
         case UNKNOWN_VIEW, VIEW_NOT_READY ->
             !isViewReady() && (attempts.haveAllResponded() || now >= graceEndsAt);
-        case UNAVAILABLE, BOUND_EXCEEDED -> isRowTooLarge && attempts.haveAllResponded();
+        case UNAVAILABLE, BOUND_EXCEEDED -> failures.isRowTooLarge() && attempts.haveAllResponded();
       };
     }
     if (isFresh(bestAnswer, now)) {
@@ -299,18 +300,18 @@ final class PendingRead {
   private void discardInvalidAnswer(long now) {
     // Another client of the session may have seen a restore.
     if (bestAnswer != null && !session.getHistoryId().equals(bestAnswer.context().historyId())) {
-      errorsByNode.put(bestAnswer.nodeId(), "its history id differs from the session's");
+      failures.recordError(bestAnswer.nodeId(), "its history id differs from the session's");
       bestAnswer = null;
     }
     if (bestAnswer != null && bestAnswer.context().offset() < getMinOffset()) {
-      errorsByNode.put(
+      failures.recordError(
           bestAnswer.nodeId(),
           "offset " + bestAnswer.context().offset() + " is behind the session's " + getMinOffset());
       bestAnswer = null;
       restartRound(now);
     }
     if (bestAnswer != null && eventRecord != null && eventRecord.mayBeMissingFrom(bestAnswer)) {
-      errorsByNode.put(bestAnswer.nodeId(), "it answered before the event was acknowledged");
+      failures.recordError(bestAnswer.nodeId(), "it answered before the event was acknowledged");
       unacknowledgedAnswer = bestAnswer;
       bestAnswer = null;
       restartRound(now);
@@ -319,7 +320,7 @@ final class PendingRead {
         && eventRecord != null
         && eventRecord.mayLackFields(
             bestAnswer.view(), bestAnswer.context().metadataVersion(), bestAnswer.sentAt())) {
-      errorsByNode.put(bestAnswer.nodeId(), "it answered before the event had its new fields");
+      failures.recordError(bestAnswer.nodeId(), "it answered before the event had its new fields");
       bestAnswer = null;
       restartRound(now);
     }
@@ -422,7 +423,7 @@ final class PendingRead {
       Position position,
       long minOffset,
       long deadline,
-      BiConsumer<BoundArguments, Response> handler) {
+      BiConsumer<ReadAttempt, Response> handler) {
     followSplit();
     long now = context.scheduler().getNow();
     BoundArguments sentArguments = arguments;
@@ -439,7 +440,7 @@ final class PendingRead {
             deadline,
             (id, isFallback) ->
                 createRequest(id, sentArguments.values(), position, minOffset, deadline, false),
-            (answered, response) -> handler.accept(sentArguments, response));
+            handler);
     if (position == Position.BEFORE_STORED_COPY) {
       attempt.prepareReadings();
     }
@@ -481,15 +482,18 @@ final class PendingRead {
     boolean isBeforeWrite = findPositionAnswer(now) != null;
     bestAnswer = selectAnswer(now);
     ReadResult result;
-    if (hasNullGroup) {
-      result = Decision.createSkippedResult(read, groupError);
+    if (failures.hasNullGroup()) {
+      result = failures.createSkippedResult(read);
     } else if (refusal != null) {
-      result = Decision.createRefusal(read, partition, refusal.cause(), refusal.error());
+      result = ReadResults.createRefusal(read, partition, refusal.cause(), refusal.error());
     } else {
       result =
-          bestAnswer == null ? createRefusal() : classifyFreshness(bestAnswer, isBeforeWrite, now);
+          bestAnswer == null
+              ? createRefusal()
+              : ReadResults.classifyAnswer(
+                  read, options, partition, bestAnswer, isBeforeWrite, now);
     }
-    boolean hasFeatures = !hasNullGroup && result.status() != ReadStatus.REFUSED;
+    boolean hasFeatures = !failures.hasNullGroup() && result.status() != ReadStatus.REFUSED;
     if (hasFeatures) {
       int count = session.enterPartitionCount(partitionCount);
       if (count == sessionPartitionCount) {
@@ -504,7 +508,7 @@ final class PendingRead {
           .recordWin(!context.pool().getEndpoint(result.nodeId()).isSaturated(now));
     }
     if (decisionRecord != null) {
-      session.recordFirstSend(decisionRecord, firstSendOffset, now);
+      session.recordFirstSend(floor, decisionRecord, firstSendOffset, now);
     }
     floor.release();
     boolean isShareable =
@@ -624,7 +628,7 @@ final class PendingRead {
       }
       onAnswer(nodeId, sentArguments, answer, attempt, now);
     } else {
-      errorsByNode.put(nodeId, Endpoint.describeFailure(response));
+      failures.recordError(nodeId, Endpoint.describeFailure(response));
       if (response instanceof Response.Failure failure) {
         context.routing().observeVersion(nodeId, failure.metadataVersion());
         if (REFRESH_ERROR_CODES.contains(failure.code())) {
@@ -652,7 +656,7 @@ final class PendingRead {
       long now) {
     if (!response.historyId().equals(context.routing().getTable().history().getCurrentId())) {
       context.routing().requestRefresh(nodeId);
-      errorsByNode.put(nodeId, "its history id differs from the client's");
+      failures.recordError(nodeId, "its history id differs from the client's");
       selector.recordFailure(nodeId, partition, now);
       return null;
     }
@@ -666,12 +670,12 @@ final class PendingRead {
     if (view == null
         || view.definition().entityId() != entityId
         || !view.definition().name().equals(read.view())) {
-      errorsByNode.put(
+      failures.recordError(
           nodeId, "view id " + response.viewId() + " does not match the client's catalog");
       return null;
     }
     if (!matchesFingerprint(response, view)) {
-      errorsByNode.put(
+      failures.recordError(
           nodeId,
           "its view definition or partition count differs from the client's;"
               + " create a new client after a cluster is rebuilt");
@@ -683,7 +687,7 @@ final class PendingRead {
     }
     if (eventRecord != null
         && eventRecord.mayLackFields(view.definition(), response.metadataVersion(), sentAt)) {
-      errorsByNode.put(nodeId, "its catalog is newer than the one that encoded the event");
+      failures.recordError(nodeId, "its catalog is newer than the one that encoded the event");
       return null;
     }
     return new Answer(nodeId, view.definition(), response, summedBound, sentAt, now);
@@ -736,20 +740,15 @@ final class PendingRead {
     }
   }
 
-  /** The message of a null group is empty, unless one of its parts failed. */
-  static boolean hasGroupError(Response.Failure failure) {
-    return failure.code() == ErrorCode.NULL_GROUP && !failure.message().isEmpty();
-  }
-
   /** Prepares the next attempts for a version that was promoted with other request fields. */
   private void bindArgumentsAgain(int nodeId, ViewDefinition view) {
     try {
       BoundArguments bound = new BoundArguments(view, read, options);
       arguments = eventRecord == null ? bound : eventRecord.addUnstoredFields(bound, view);
-      errorsByNode.put(nodeId, "its version " + view.version() + " has other request fields");
+      failures.recordError(nodeId, "its version " + view.version() + " has other request fields");
     } catch (IllegalArgumentException e) {
-      errorsByNode.put(nodeId, String.valueOf(e.getMessage()));
-      failureCause = ReadCause.INVALID_REQUEST;
+      failures.recordError(nodeId, String.valueOf(e.getMessage()));
+      failures.recordCode(ErrorCode.INVALID_REQUEST);
     }
   }
 
@@ -775,26 +774,10 @@ final class PendingRead {
 
   private void onFailure(int nodeId, ErrorCode code, long now) {
     attempts.setShed(code == ErrorCode.THROTTLED);
-    switch (code) {
-      case FORBIDDEN -> failureCause = ReadCause.FORBIDDEN;
-      case INVALID_REQUEST -> failureCause = ReadCause.INVALID_REQUEST;
-      case UNKNOWN_VIEW, VIEW_NOT_READY -> {
-        failureCause =
-            code == ErrorCode.UNKNOWN_VIEW ? ReadCause.UNKNOWN_VIEW : ReadCause.VIEW_NOT_READY;
-        graceEndsAt = Math.min(graceEndsAt, now + GRACE_PERIOD_NANOS);
-      }
-      case THROTTLED -> {
-        // No penalty: the node answers the reads of lower ranks, and their delay shows its load.
-      }
-      case NULL_GROUP -> {
-        // The replica is healthy.
-      }
-      case ROW_TOO_LARGE -> isRowTooLarge = true;
-      case BEHIND -> {
-        // No penalty: the offset may come from a forged token, and other sessions share the
-        // ranking.
-      }
-      default -> selector.recordFailure(nodeId, partition, now);
+    if (failures.recordCode(code)) {
+      selector.recordFailure(nodeId, partition, now);
+    } else if (code == ErrorCode.UNKNOWN_VIEW || code == ErrorCode.VIEW_NOT_READY) {
+      graceEndsAt = Math.min(graceEndsAt, now + GRACE_PERIOD_NANOS);
     }
   }
 
@@ -852,70 +835,16 @@ final class PendingRead {
     return answer.computeBoundMillis(now) <= options.maxStaleness().toMillis();
   }
 
-  private ReadResult classifyFreshness(Answer answer, boolean isBeforeWrite, long now) {
-    String featureError = ReadArgumentEncoder.describeUnknownFeature(answer.view(), read);
-    if (featureError != null) {
-      return Decision.createRefusal(read, partition, ReadCause.INVALID_REQUEST, featureError);
-    }
-    long boundMillis = answer.computeBoundMillis(now);
-    ReadStatus status = ReadStatus.FRESH;
-    String error = null;
-    if (!isFresh(answer, now)) {
-      status = options.onStale() == OnStale.MARK ? ReadStatus.STALE : ReadStatus.REFUSED;
-      error =
-          "partition "
-              + partition
-              + " has a staleness bound of "
-              + boundMillis
-              + " ms on node "
-              + answer.nodeId()
-              + ", above the maximum of "
-              + options.maxStaleness().toMillis()
-              + " ms: "
-              + answer.describeLargestDelay(now);
-    }
-    boolean isRefused = status == ReadStatus.REFUSED;
-    return new ReadResult(
-        read.view(),
-        answer.view().version(),
-        read.key(),
-        status,
-        OptionalLong.of(boundMillis),
-        isRefused ? 0 : answer.context().evaluatedAt(),
-        isRefused ? 0 : answer.context().offset(),
-        partition,
-        answer.nodeId(),
-        isRefused
-            ? Features.EMPTY
-            : new Features(answer.view(), answer.context().features(), read.features()),
-        error == null ? null : ReadCause.BOUND_EXCEEDED,
-        error,
-        answer.context().group().isEmpty()
-            ? read.group()
-            : new ArrayList<@Nullable Object>(answer.context().group()),
-        isBeforeWrite && !isRefused);
-  }
-
   private ReadResult createRefusal() {
     String shedError = positionRead == null ? null : positionRead.findShedError();
     if (shedError != null) {
-      return Decision.createRefusal(read, partition, ReadCause.UNAVAILABLE, shedError);
+      return ReadResults.createRefusal(read, partition, ReadCause.UNAVAILABLE, shedError);
     }
-    StringBuilder error =
-        new StringBuilder(
-            "no replica of partition " + partition + " served view '" + read.view() + "'");
-    if (failureCause == ReadCause.UNAVAILABLE) {
-      error.append(
-          isLatest ? " with consistency latest " : " at offset " + getMinOffset() + " or later ");
-      error.append(context.scheduler().describeExpiry(options.timeout()));
-    }
-    for (int nodeId : context.routing().getReadReplicas(partition)) {
-      error
-          .append("; node ")
-          .append(nodeId)
-          .append(": ")
-          .append(errorsByNode.getOrDefault(nodeId, "no response"));
-    }
-    return Decision.createRefusal(read, partition, failureCause, error.toString());
+    return failures.createRefusal(
+        read,
+        partition,
+        context.routing().getReadReplicas(partition),
+        (isLatest ? "with consistency latest " : "at offset " + getMinOffset() + " or later ")
+            + context.scheduler().describeExpiry(options.timeout()));
   }
 }

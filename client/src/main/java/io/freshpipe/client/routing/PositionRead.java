@@ -6,12 +6,7 @@ import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.ReadEvent.Position;
 import io.freshpipe.protocol.message.Response;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,10 +24,10 @@ final class PositionRead {
   private final long deadline;
   private final Runnable changeListener;
   private final Scheduler.Timer timer;
-  private final Map<Integer, ReadAttempt> pendingAttempts = new HashMap<>();
+  private final List<ReadAttempt> pendingAttempts = new ArrayList<>(1);
   // The nodes that have failed in this round, and those that cannot serve the position at all.
-  private final Set<Integer> failedNodes = new HashSet<>();
-  private final Set<Integer> excludedNodes = new HashSet<>();
+  private final NodeIdSet failedNodes = new NodeIdSet();
+  private final NodeIdSet excludedNodes = new NodeIdSet();
   private @Nullable Answer answer;
   private long acknowledgedOffset = NO_OFFSET;
   private long acknowledgedAt;
@@ -91,8 +86,7 @@ final class PositionRead {
   /** Returns the {@code candidates} that are not already late with the position, or else all. */
   List<Integer> preferOtherNodes(List<Integer> candidates) {
     List<Integer> others = new ArrayList<>(candidates);
-    others.removeAll(pendingAttempts.keySet());
-    others.removeAll(excludedNodes);
+    others.removeIf(nodeId -> isPending(nodeId) || excludedNodes.contains(nodeId));
     return others.isEmpty() || hasEnded ? candidates : others;
   }
 
@@ -138,7 +132,7 @@ final class PositionRead {
   }
 
   void sendWithWrite(int nodeId) {
-    if (!hasEnded && !pendingAttempts.containsKey(nodeId)) {
+    if (!hasEnded && !isPending(nodeId)) {
       sendAttempt(nodeId, Position.BEFORE_NEXT_WRITE);
     }
   }
@@ -171,17 +165,19 @@ final class PositionRead {
   /** Ends the attempts, and frees the features. An unanswered attempt still refers to the read. */
   void cancel() {
     isCancelled = true;
-    pendingAttempts.keySet().forEach(nodeId -> context.admission().addExpiredPositions(nodeId, 1));
     hasEnded = true;
     timer.cancel();
     answer = null;
-    pendingAttempts.values().forEach(ReadAttempt::abandonCheck);
+    for (ReadAttempt attempt : pendingAttempts) {
+      context.admission().addExpiredPositions(attempt.getNodeId(), 1);
+      attempt.abandonCheck();
+    }
   }
 
   private void sendNextAttempt() {
     long now = context.scheduler().getNow();
     List<Integer> candidates = new ArrayList<>(context.routing().getReplicas(read.getPartition()));
-    candidates.removeAll(excludedNodes);
+    candidates.removeIf(excludedNodes::contains);
     if (shedError != null) {
       candidates.removeIf(nodeId -> context.admission().isLimited(nodeId, now));
     }
@@ -189,8 +185,7 @@ final class PositionRead {
       endAttempts();
       return;
     }
-    candidates.removeAll(failedNodes);
-    candidates.removeAll(pendingAttempts.keySet());
+    candidates.removeIf(nodeId -> failedNodes.contains(nodeId) || isPending(nodeId));
     if (candidates.isEmpty()) {
       failedNodes.clear();
       timer.scheduleAfter(ROUND_DELAY_NANOS);
@@ -230,7 +225,21 @@ final class PositionRead {
   }
 
   private boolean expectsAnswer(long now) {
-    return pendingAttempts.keySet().stream().anyMatch(nodeId -> !isLagging(nodeId, now));
+    for (ReadAttempt attempt : pendingAttempts) {
+      if (!isLagging(attempt.getNodeId(), now)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isPending(int nodeId) {
+    for (ReadAttempt attempt : pendingAttempts) {
+      if (attempt.getNodeId() == nodeId) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isLagging(int nodeId, long now) {
@@ -239,20 +248,21 @@ final class PositionRead {
   }
 
   private void sendAttempt(int nodeId, Position position) {
-    pendingAttempts.put(
-        nodeId,
+    BoundArguments arguments = read.getArguments();
+    pendingAttempts.add(
         read.sendPositionAttempt(
             nodeId,
             position,
             acknowledgedOffset,
             deadline,
-            (arguments, response) -> onResponse(nodeId, position, arguments, response)));
+            (attempt, response) -> onResponse(attempt, position, arguments, response)));
   }
 
   private void onResponse(
-      int nodeId, Position position, BoundArguments arguments, Response response) {
+      ReadAttempt attempt, Position position, BoundArguments arguments, Response response) {
     long now = context.scheduler().getNow();
-    ReadAttempt attempt = Objects.requireNonNull(pendingAttempts.remove(nodeId));
+    int nodeId = attempt.getNodeId();
+    pendingAttempts.remove(attempt);
     if (isCancelled) {
       context.admission().addExpiredPositions(nodeId, -1);
     }

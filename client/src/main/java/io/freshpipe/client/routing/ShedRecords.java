@@ -26,6 +26,12 @@ final class ShedRecords {
   static final long MAX_HOLD_NANOS = 10 * SECOND;
 
   private static final long ROUND_INTERVAL_NANOS = 5 * MILLISECOND;
+
+  /**
+   * A round visits every partition with held records, so one that sends nothing is repeated later.
+   */
+  private static final long BLOCKED_INTERVAL_NANOS = 20 * MILLISECOND;
+
   private static final int BATCH_RECORD_COUNT = 64;
   private static final int URGENT_BATCH_RECORD_COUNT = 1024;
 
@@ -92,7 +98,7 @@ final class ShedRecords {
     } else {
       records.add(record);
     }
-    roundTimer.scheduleNoLaterThan(now + ROUND_INTERVAL_NANOS);
+    roundTimer.scheduleNoLaterThan(now + BLOCKED_INTERVAL_NANOS);
   }
 
   /** Removes and returns the held records that must precede {@code record}. */
@@ -133,6 +139,7 @@ final class ShedRecords {
     long now = context.scheduler().getNow();
     boolean isBufferShort = needsSpace.getAsBoolean();
     keysByPartition.values().removeIf(Map::isEmpty);
+    long delayNanos = BLOCKED_INTERVAL_NANOS;
     for (int partition : List.copyOf(keysByPartition.keySet())) {
       Map<RecordKey, KeyRecords> keys = keysByPartition.get(partition);
       if (keys == null || keys.isEmpty()) {
@@ -151,12 +158,13 @@ final class ShedRecords {
         leader.sentAt = now;
         leader.lastSentRecord = batch.get(batch.size() - 1);
         batchSink.accept(batch);
+        delayNanos = ROUND_INTERVAL_NANOS;
       }
     }
     if (keysByPartition.isEmpty()) {
       leadersById.clear();
     } else {
-      roundTimer.scheduleNoLaterThan(now + ROUND_INTERVAL_NANOS);
+      roundTimer.scheduleNoLaterThan(now + delayNanos);
     }
   }
 

@@ -14,6 +14,6 @@ final class GroupErrorTest {
   }
 
   private static boolean hasGroupError(String message) {
-    return PendingRead.hasGroupError(new Response.Failure(1, ErrorCode.NULL_GROUP, 1, 0, message));
+    return ReadFailures.hasGroupError(new Response.Failure(1, ErrorCode.NULL_GROUP, 1, 0, message));
   }
 }

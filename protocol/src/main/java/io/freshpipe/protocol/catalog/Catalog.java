@@ -398,7 +398,8 @@ public record Catalog(
   }
 
   public @Nullable ViewEntry findView(String name, int version) {
-    for (ViewEntry view : views) {
+    for (int i = 0; i < views.size(); i++) {
+      ViewEntry view = views.get(i);
       boolean isSelected =
           version == ACTIVE_VERSION ? view.active() : view.definition().version() == version;
       if (isSelected && view.definition().name().equals(name)) {

@@ -23,6 +23,8 @@ import java.util.Arrays;
  */
 public final class RecordCursor implements StoredFields {
   private static final byte[] NO_BYTES = new byte[0];
+  private static final long[] NO_VALUES = new long[0];
+  private static final int INITIAL_FIELD_CAPACITY = 16;
 
   private final ByteReader records = new ByteReader(NO_BYTES);
   private final ByteReader body = new ByteReader(NO_BYTES);
@@ -38,9 +40,9 @@ public final class RecordCursor implements StoredFields {
   private long orderCap;
   private RecordKind kind = RecordKind.EVENT;
   private int decodedFieldCount;
-  private byte[] tags = new byte[16];
+  private byte[] tags = NO_BYTES;
   // A long, the bits of a double, or a string's start and length in the high and low 32 bits.
-  private long[] values = new long[16];
+  private long[] values = NO_VALUES;
 
   /** Returns a cursor at the first record of {@code records}. */
   public static RecordCursor openRecord(byte[] records) {
@@ -227,8 +229,8 @@ public final class RecordCursor implements StoredFields {
 
   private void decodeField() {
     if (decodedFieldCount == tags.length) {
-      tags = Arrays.copyOf(tags, decodedFieldCount * 2);
-      values = Arrays.copyOf(values, decodedFieldCount * 2);
+      tags = Arrays.copyOf(tags, Math.max(INITIAL_FIELD_CAPACITY, decodedFieldCount * 2));
+      values = Arrays.copyOf(values, tags.length);
     }
     int tag = body.readByte();
     values[decodedFieldCount] =
