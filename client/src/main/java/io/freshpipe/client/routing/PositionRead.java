@@ -169,7 +169,10 @@ final class PositionRead {
     timer.cancel();
     answer = null;
     for (ReadAttempt attempt : pendingAttempts) {
-      context.admission().addExpiredPositions(attempt.getNodeId(), 1);
+      // An abandoned check never reaches the handler.
+      if (!attempt.hasUnverifiedAnswer()) {
+        context.admission().addExpiredPositions(attempt.getNodeId(), 1);
+      }
       attempt.abandonCheck();
     }
   }
