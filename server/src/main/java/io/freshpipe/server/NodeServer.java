@@ -131,7 +131,7 @@ public final class NodeServer {
     if (usesPriorities) {
       // The event loops and the WAL writer inherit it.
       ThreadPriority.LIVE.applyToCurrentThread();
-      JvmThreads.lowerCompilerPriority();
+      JvmThreads.lowerBackgroundPriority();
     }
     SystemClock clock = new SystemClock();
 

@@ -30,6 +30,8 @@ final class FlushPacer {
   /** A decision waits for two urgent flushes in turn, within its 100 ms. */
   static final long MAX_URGENT_INTERVAL_NANOS = 10 * MILLISECOND;
 
+  private static final int BACKLOG_PER_PERIOD = 6;
+
   private static final long MAX_UNPACED_INTERVAL_NANOS = 2 * MILLISECOND;
   private static final long URGENT_SYNC_WAIT_NANOS = 4 * MILLISECOND;
 
@@ -43,6 +45,7 @@ final class FlushPacer {
   private long frameIntervalNanos = MAX_FRAME_INTERVAL_NANOS;
   private long intervalNanos;
   private long clusterOffsetMillis;
+  private long backlogPeriodNanos;
 
   // The regular flush for the work that waits.
   private long regularDeadlineNanos = NO_DEADLINE;
@@ -72,6 +75,14 @@ final class FlushPacer {
   void setInterval(long intervalNanos, long clusterOffsetMillis) {
     this.intervalNanos = intervalNanos;
     this.clusterOffsetMillis = clusterOffsetMillis;
+  }
+
+  /**
+   * Takes how late the loop's last tick was. Flushes overtake that backlog, so they would keep
+   * their rate however little CPU time is left. Fewer of them cost a decision less than its wait.
+   */
+  void setBacklog(long backlogNanos) {
+    backlogPeriodNanos = Math.min(backlogNanos / BACKLOG_PER_PERIOD, 2 * MAX_URGENT_INTERVAL_NANOS);
   }
 
   /** Returns the time between two regular flushes, or 0 if the shard is not paced. */
@@ -174,6 +185,7 @@ final class FlushPacer {
         Math.max(
             computeFrameIntervalNanos(frameCount),
             Math.min(getRegularIntervalNanos() / 2, MAX_URGENT_INTERVAL_NANOS));
+    periodNanos = Math.max(periodNanos, backlogPeriodNanos);
     allowedNanos = flushStartNanos + periodNanos;
     if (isUrgent && periodNanos > 0) {
       // A follower that flushed with its leader would hold each entry for most of a period.

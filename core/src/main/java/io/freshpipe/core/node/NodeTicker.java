@@ -70,6 +70,7 @@ final class NodeTicker {
             node.replicaSet().getReplicas().size(),
             context.getReplication().getPacer(),
             nowNanos);
+    context.getReplication().getPacer().setBacklog(tick.latenessNanos());
     Heartbeats heartbeats = context.getReplication().getHeartbeats();
     heartbeats.startTick(nowNanos, tick.latenessNanos());
     heartbeats.recordStall(
@@ -133,7 +134,7 @@ final class NodeTicker {
     if (replica.getGroup().getMembership().isVoter(context.getNodeId()) && replica.isListed()) {
       watermarks.addReplica(
           replica.getLog().getMark().watermark().computeBoundNanos(nowNanos),
-          replica.getIndexWatermark().computeBoundNanos(nowNanos),
+          replica.getServedWatermark().computeBoundNanos(nowNanos),
           replica.getBacklogNanos(nowNanos));
     }
     if (context.getLimits().getLiveRecordRate(nowNanos) > 0 || !replica.isServing()) {

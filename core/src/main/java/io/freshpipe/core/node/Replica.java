@@ -48,6 +48,8 @@ final class Replica implements PartitionLog.Downstream {
   /** A read applies up to this many pending records first, in about 100 µs. */
   private static final int MAX_INLINE_RECORDS = 64;
 
+  private static final int PACING_INTERVALS_PER_BATCH = 3;
+
   /** Outlasts the space that a merge takes for a moment. */
   private static final long MOVE_SPACE_TIMEOUT_MILLIS = 10_000;
 
@@ -77,6 +79,7 @@ final class Replica implements PartitionLog.Downstream {
   private long idleStateCode;
   private long scheduledOffset;
   private long caughtUpNanos;
+  private long batchNanos;
 
   Replica(
       ShardContext context,
@@ -173,6 +176,11 @@ final class Replica implements PartitionLog.Downstream {
 
   Watermark getIndexWatermark() {
     return index.getMark().watermark();
+  }
+
+  /** Returns the watermark of a read, which would apply the pending records first. */
+  Watermark getServedWatermark() {
+    return hasPendingWork && !hasBacklog ? log.getMark().watermark() : getIndexWatermark();
   }
 
   /** Returns the time since the index was last level with the log. */
@@ -369,6 +377,7 @@ final class Replica implements PartitionLog.Downstream {
       return;
     }
     hasPendingWork = false;
+    batchNanos = nowNanos;
     scheduledOffset = log.getMark().getOffset();
     // A group that was promoted since the last batch must be part of this one.
     getLiveGroups().updateGroups(nowNanos);
@@ -420,9 +429,14 @@ final class Replica implements PartitionLog.Downstream {
     log.onTick(nowNanos);
     rejectedRecords.onTick(nowNanos);
     positions.failOverdueReads(nowNanos);
-    runPendingWork(nowNanos);
-    scheduleDeferredGroups(nowNanos);
-    checkBacklog(nowNanos);
+    boolean defersBatch = canDeferBatch(nowNanos);
+    if (defersBatch) {
+      caughtUpNanos = nowNanos;
+    } else {
+      runPendingWork(nowNanos);
+      scheduleDeferredGroups(nowNanos);
+      checkBacklog(nowNanos);
+    }
     // Index nodes get a watermark in every tick, since their reads cannot refresh it.
     if (isScheduled
         || context.hasIndexNodes()
@@ -431,12 +445,24 @@ final class Replica implements PartitionLog.Downstream {
         || positions.needsTicks()
         || !log.isQuiescent(nowNanos)) {
       requestTicks();
-    } else if (!hasBacklog && scheduledGroupSteps.isEmpty() && log.tryBecomeIdle()) {
+    } else if (!hasBacklog
+        && !defersBatch
+        && scheduledGroupSteps.isEmpty()
+        && log.tryBecomeIdle()) {
       idleStateCode = computeStateCode();
       timers.setIdle(partition, true);
     } else {
       leaveIdleState();
     }
+  }
+
+  /** A read applies the pending records first, so a paced tick leaves them for a larger batch. */
+  private boolean canDeferBatch(long nowNanos) {
+    return hasPendingWork
+        && !hasBacklog
+        && !reads.hasWaitingReads()
+        && nowNanos - batchNanos
+            < PACING_INTERVALS_PER_BATCH * context.getReplication().getPacingIntervalNanos();
   }
 
   /** Encodes the facts whose change the node reports at once. The code is odd while it serves. */
@@ -512,10 +538,7 @@ final class Replica implements PartitionLog.Downstream {
       long nowNanos, Map<Integer, Map<Integer, Long>> startTimesByViewId) {
     RaftGroup group = getGroup();
     group.applyHeartbeats(nowNanos);
-    // A read would apply the pending work first. Doing so for all replicas here would stall the
-    // loop.
-    Watermark watermark =
-        hasPendingWork && !hasBacklog ? log.getMark().watermark() : getIndexWatermark();
+    Watermark watermark = getServedWatermark();
     String reason = findBlockedReason();
     return new NodeReport.Replica(
         partition,

@@ -175,14 +175,15 @@ final class FollowerState {
     return index > log.getSnapshot().index() && log.getTerm(index) == storage.getTerm() ? index : 0;
   }
 
+  /** Makes a reply due unless the leader knows that this replica has {@code commitIndex}. */
+  void reportNewCommit(long commitIndex) {
+    isReplyDue |= lastReply != null && commitIndex != lastReply.commitIndex();
+  }
+
   /** Returns the reply to send now, or null if the leader already knows everything. */
   @Nullable AppendReply takeReply(long commitIndex, Supplier<LeaderEligibility> eligibility) {
     long matchIndex = getMatchIndex();
-    if (!isReplyDue
-        && !isProofDue
-        && lastReply != null
-        && matchIndex == lastReply.matchIndex()
-        && commitIndex == lastReply.commitIndex()) {
+    if (!isReplyDue && !isProofDue && lastReply != null && matchIndex == lastReply.matchIndex()) {
       return null;
     }
     AppendReply reply =

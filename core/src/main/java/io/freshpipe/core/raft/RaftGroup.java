@@ -574,6 +574,9 @@ public final class RaftGroup {
     if (leadership != null) {
       leadership.sendAppends(commitIndex);
     } else if (followership != null) {
+      if (!host.canFollowersCommit()) {
+        followership.reportNewCommit(commitIndex);
+      }
       AppendReply reply = followership.takeReply(commitIndex, this::getEligibility);
       if (reply != null) {
         sendMessage(followership.getLeaderId(), reply);
@@ -805,11 +808,16 @@ public final class RaftGroup {
 
   private void advanceLeaderCommit(Leadership leader) {
     long quorumIndex = leader.computeCommitIndex();
+    long sharedIndex = leader.computeSharedCommitIndex();
     if (quorumIndex > commitIndex) {
       commitIndex = quorumIndex;
       scheduleFlush();
+      if (sharedIndex < commitIndex && host.canFollowersCommit()) {
+        // Followers report their commit indexes only when they reply for another reason.
+        leader.requestHeartbeats();
+      }
     }
-    advanceReadableIndex(Math.min(commitIndex, leader.computeSharedCommitIndex()));
+    advanceReadableIndex(Math.min(commitIndex, sharedIndex));
     transfer.sendTimeoutIfCaughtUp();
   }
 

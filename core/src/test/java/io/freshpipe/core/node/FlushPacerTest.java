@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FlushPacerTest {
   private static final long MILLISECOND = 1_000_000;
@@ -93,6 +95,22 @@ class FlushPacerTest {
 
     assertThat(nowNanos).isEqualTo(100 * MILLISECOND - 10 * MILLISECOND / 3);
     assertThat(regularCount).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 10", "60, 10", "90, 15", "1000, 20"})
+  void urgentFlushesBecomeRarerOnALoopThatIsFarBehind(long backlogMillis, long periodMillis) {
+    pacer.setInterval(96 * MILLISECOND, 0);
+    pacer.setBacklog(backlogMillis * MILLISECOND);
+    long previousNanos = 0;
+
+    for (int i = 0; i < 3; i++) {
+      previousNanos = nowNanos;
+      pacer.requestUrgentFlush();
+      runFlush(6);
+    }
+
+    assertThat(nowNanos - previousNanos).isEqualTo(periodMillis * MILLISECOND);
   }
 
   @Test

@@ -143,6 +143,25 @@ final class PacingTest {
   }
 
   @Test
+  void readAppliesTheRecordsThatABusyFollowersTicksLeft() {
+    startCluster(3, 1);
+    setLoopLoads(1);
+    int followerId = findFollowerId();
+
+    for (int i = 0; i < 10; i++) {
+      test.writeEvents(client, "payments", List.of(createPayment()));
+      test.timeline.runFor(MAX_INTERVAL_NANOS);
+      Response.Context answer =
+          (Response.Context)
+              test.sendRequest(
+                  followerId, new Request.Read(1, 0, "card", 1, new byte[] {'c'}, 0, false, 0));
+
+      assertThat(answer.offset()).isEqualTo(eventCount);
+      assertThat(answer.boundNanos()).isLessThan(2 * MAX_INTERVAL_NANOS);
+    }
+  }
+
+  @Test
   void pacingDoesNotSlowAReplay() {
     startCluster(3, 6);
     var _ =

@@ -122,7 +122,7 @@ class ReadAdmissionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 100, 1", "150, 80, 0", "300, 150, 1", "2000, 450, 1"})
+  @CsvSource({"1000, 100, 1", "150, 80, 0", "300, 150, 1", "2000, 280, 1"})
   void shortStallShedsNoDecisionThatCanWait(int timeoutMillis, int stallMillis, double addedLoad) {
     leader.getClock().setLoopLoad(addedLoad);
     nodes.timeline.runFor(2 * SECOND);

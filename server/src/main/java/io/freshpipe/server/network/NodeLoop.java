@@ -52,10 +52,10 @@ public final class NodeLoop implements Executor {
   private static final long MIN_BACKLOG_NANOS = MAX_SLICE_NANOS;
 
   /** New decisions overtake other work until that is this much older. */
-  private static final long DECISION_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long DECISION_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
   /** The same for peers' frames, ends of syncs, flushes and the answers at positions. */
-  private static final long COMMIT_LEAD_NANOS = 4 * DECISION_LEAD_NANOS;
+  private static final long COMMIT_LEAD_NANOS = 2 * DECISION_LEAD_NANOS;
 
   private static final double MIN_READ_RATIO = 0.5;
   private static final double MAX_READ_RATIO = 4;

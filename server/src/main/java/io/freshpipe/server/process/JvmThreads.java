@@ -15,14 +15,14 @@ public final class JvmThreads {
 
   /**
    * Lets the event loop run ahead of the optimizing compiler, which is busy for a minute after a
-   * start. See journal/restart-time.md.
+   * start, and of the collector's workers. See journal/restart-time.md and decision-chain.md.
    */
-  public static void lowerCompilerPriority() throws IOException {
+  public static void lowerBackgroundPriority() throws IOException {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path thread : threads) {
         try {
           String name = Files.readString(thread.resolve("comm")).strip();
-          if (name.startsWith("C2 Compiler")) {
+          if (name.startsWith("C2 Compiler") || name.startsWith("ZWorker")) {
             ThreadPriority.LOW.applyToThread(Long.parseLong(thread.getFileName().toString()), name);
           }
         } catch (IOException exception) {

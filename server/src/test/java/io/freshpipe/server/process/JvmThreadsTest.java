@@ -11,13 +11,15 @@ import org.junit.jupiter.api.Test;
 
 class JvmThreadsTest {
   @Test
-  void onlyTheOptimizingCompilersBecomeBatchThreads() throws IOException {
+  void onlyTheOptimizingCompilersAndCollectorWorkersBecomeBatchThreads() throws IOException {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
                 "-XX:CICompilerCount=3",
                 "-XX:-UseDynamicNumberOfCompilerThreads",
+                "-XX:+UseZGC",
+                "-XX:ConcGCThreads=1",
                 "-cp",
                 System.getProperty("java.class.path"),
                 BatchThreadPrinter.class.getName())
@@ -25,7 +27,8 @@ class JvmThreadsTest {
             .start();
 
     assertThat(process.inputReader(StandardCharsets.UTF_8).lines())
-        .containsExactly("C2 CompilerThre", "C2 CompilerThre");
+        .containsExactlyInAnyOrder(
+            "C2 CompilerThre", "C2 CompilerThre", "ZWorkerOld#0", "ZWorkerYoung#0");
   }
 
   static final class BatchThreadPrinter {
@@ -36,7 +39,7 @@ class JvmThreadsTest {
     private BatchThreadPrinter() {}
 
     public static void main(String[] arguments) throws IOException {
-      JvmThreads.lowerCompilerPriority();
+      JvmThreads.lowerBackgroundPriority();
       try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
         for (Path thread : threads) {
           String status = Files.readString(thread.resolve("stat"));
