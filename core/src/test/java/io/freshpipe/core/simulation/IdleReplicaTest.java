@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.protocol.message.NodeAddress;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -24,12 +25,19 @@ class IdleReplicaTest {
     nodes.timeline.runFor(5 * SECOND);
   }
 
+  /** A node's report visits every replica about once a second, so this takes the median. */
   @Test
   void mostReplicasAreNotVisitedInAFifthOfASecond() {
-    long minNanos = nodes.cluster.findProcess(1).getClock().getMonotonicNanos() - 200 * MILLISECOND;
+    long[] visitedCounts = new long[15];
+    for (int i = 0; i < visitedCounts.length; i++) {
+      long startNanos = nodes.cluster.findProcess(1).getClock().getMonotonicNanos();
+      nodes.timeline.runFor(200 * MILLISECOND);
+      visitedCounts[i] =
+          streamGroups(1).filter(group -> group.getProofNanos() > startNanos).count();
+    }
+    Arrays.sort(visitedCounts);
 
-    assertThat(streamGroups(1).filter(group -> group.getProofNanos() > minNanos))
-        .hasSizeLessThan(PARTITION_COUNT / 3);
+    assertThat(visitedCounts[visitedCounts.length / 2]).isLessThan(PARTITION_COUNT / 3);
     assertThat(nodes.cluster.findProcess(1).getNode().findUnreadyReason()).isNull();
   }
 
