@@ -180,7 +180,11 @@ final class Replica implements PartitionLog.Downstream {
 
   /** Returns the watermark of a read, which would apply the pending records first. */
   Watermark getServedWatermark() {
-    return hasPendingWork && !hasBacklog ? log.getMark().watermark() : getIndexWatermark();
+    return hasOnlyPendingWork() ? log.getMark().watermark() : getIndexWatermark();
+  }
+
+  private boolean hasOnlyPendingWork() {
+    return hasPendingWork && !hasBacklog;
   }
 
   /** Returns the time since the index was last level with the log. */
@@ -458,8 +462,7 @@ final class Replica implements PartitionLog.Downstream {
 
   /** A read applies the pending records first, so a paced tick leaves them for a larger batch. */
   private boolean canDeferBatch(long nowNanos) {
-    return hasPendingWork
-        && !hasBacklog
+    return hasOnlyPendingWork()
         && !reads.hasWaitingReads()
         && nowNanos - batchNanos
             < PACING_INTERVALS_PER_BATCH * context.getReplication().getPacingIntervalNanos();
