@@ -11,7 +11,15 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
-PROGRAMS = "etcd", "kube-apiserver", "kube-controller-manager", "kube-scheduler", "kubectl", "helm", "openssl"
+PROGRAMS = (
+    "etcd",
+    "kube-apiserver",
+    "kube-controller-manager",
+    "kube-scheduler",
+    "kubectl",
+    "helm",
+    "openssl",
+)
 CONTROLLERS = (
     "statefulset,job,disruption,garbagecollector,serviceaccount,root-ca-cert-publisher,"
     "persistentvolume-binder,pvc-protection"
@@ -58,7 +66,9 @@ class ControlPlane:
             f"--listen-peer-urls={peer_url}",
         )
         key_file, token_file = self._directory / "accounts.key", self._directory / "tokens.csv"
-        subprocess.run(["openssl", "genrsa", "-out", key_file, "2048"], check=True, capture_output=True)
+        subprocess.run(
+            ["openssl", "genrsa", "-out", key_file, "2048"], check=True, capture_output=True
+        )
         token_file.write_text(f"{self._token},admin,admin,system:masters\n")
         self._start_process(
             "kube-apiserver",
@@ -77,12 +87,17 @@ class ControlPlane:
             # No node controller removes that taint.
             "--disable-admission-plugins=TaintNodesByCondition",
         )
-        wait_until(lambda: self.call_api("GET", "/api/v1/namespaces/default"), "the API server answers")
+        wait_until(
+            lambda: self.call_api("GET", "/api/v1/namespaces/default"), "the API server answers"
+        )
         self._write_kubeconfig()
         options = f"--kubeconfig={self.kubeconfig}", "--leader-elect=false", "--secure-port=0"
         self._start_process("kube-scheduler", *options)
         self._start_process(
-            "kube-controller-manager", *options, f"--controllers={CONTROLLERS}", f"--root-ca-file={self._ca_file}"
+            "kube-controller-manager",
+            *options,
+            f"--controllers={CONTROLLERS}",
+            f"--root-ca-file={self._ca_file}",
         )
 
     def stop_processes(self) -> None:
@@ -104,7 +119,10 @@ class ControlPlane:
             return json.load(response)
 
     def _write_kubeconfig(self) -> None:
-        cluster = {"server": f"https://127.0.0.1:{self.port}", "certificate-authority": str(self._ca_file)}
+        cluster = {
+            "server": f"https://127.0.0.1:{self.port}",
+            "certificate-authority": str(self._ca_file),
+        }
         config = {
             "clusters": [{"name": "test", "cluster": cluster}],
             "users": [{"name": "admin", "user": {"token": self._token}}],

@@ -37,11 +37,15 @@ class Pod:
         self._name: str = resource["metadata"]["name"]
         self._path = f"{kubelet.namespace_path}/pods/{self._name}"
         self._directory = kubelet.directory / "pods" / resource["metadata"]["uid"]
-        self._pending_containers = resource["spec"].get("initContainers", []) + resource["spec"]["containers"]
+        self._pending_containers = (
+            resource["spec"].get("initContainers", []) + resource["spec"]["containers"]
+        )
         self._container: dict[str, Any] = {}
         self._reported_state: tuple[str, bool] | None = None
         self._kill_deadline: float | None = None
-        self._volumes = {volume["name"]: self._create_volume(volume) for volume in resource["spec"]["volumes"]}
+        self._volumes = {
+            volume["name"]: self._create_volume(volume) for volume in resource["spec"]["volumes"]
+        }
 
     def synchronize_state(self, resource: dict[str, Any]) -> None:
         exit_code = None if self.process is None else self.process.poll()
@@ -50,7 +54,9 @@ class Pod:
         elif self._pending_containers and (self.process is None or exit_code == 0):
             self._start_container(self._pending_containers.pop(0))
         elif exit_code is None:
-            self._report_state("Pending" if self._pending_containers else "Running", self._probe_readiness())
+            self._report_state(
+                "Pending" if self._pending_containers else "Running", self._probe_readiness()
+            )
         elif resource["spec"]["restartPolicy"] == "Never":
             self._report_state("Succeeded" if exit_code == 0 else "Failed", False)
         else:
@@ -64,10 +70,15 @@ class Pod:
     def _stop_pod(self, exit_code: int | None) -> None:
         if self.process is None or exit_code is not None:
             self._report_state("Succeeded", False)
-            options = {"gracePeriodSeconds": 0, "preconditions": {"uid": self.resource["metadata"]["uid"]}}
+            options = {
+                "gracePeriodSeconds": 0,
+                "preconditions": {"uid": self.resource["metadata"]["uid"]},
+            }
             self._kubelet.api.call_api("DELETE", self._path, options)
         elif self._kill_deadline is None:
-            self._kill_deadline = time.monotonic() + self.resource["spec"]["terminationGracePeriodSeconds"]
+            self._kill_deadline = (
+                time.monotonic() + self.resource["spec"]["terminationGracePeriodSeconds"]
+            )
             self.process.terminate()
         elif time.monotonic() > self._kill_deadline:
             raise AssertionError(f"{self._name} did not stop within its grace period")
@@ -85,15 +96,21 @@ class Pod:
         directory.mkdir(parents=True, exist_ok=True)
         for source in volume.get("projected", {}).get("sources", []):
             if "configMap" in source:
-                config_map = api.call_api("GET", f"{namespace_path}/configmaps/{source['configMap']['name']}")
+                config_map = api.call_api(
+                    "GET", f"{namespace_path}/configmaps/{source['configMap']['name']}"
+                )
                 for name, text in config_map["data"].items():
                     (directory / name).write_text(text)
             else:
                 account = self.resource["spec"]["serviceAccountName"]
                 owner = {"kind": "Pod", "apiVersion": "v1", "name": self._name}
                 request = {"spec": {"boundObjectRef": owner}}
-                reply = api.call_api("POST", f"{namespace_path}/serviceaccounts/{account}/token", request)
-                (directory / source["serviceAccountToken"]["path"]).write_text(reply["status"]["token"])
+                reply = api.call_api(
+                    "POST", f"{namespace_path}/serviceaccounts/{account}/token", request
+                )
+                (directory / source["serviceAccountToken"]["path"]).write_text(
+                    reply["status"]["token"]
+                )
         return directory
 
     def _start_container(self, container: dict[str, Any]) -> None:
@@ -112,13 +129,18 @@ class Pod:
                 variables[entry["name"]] = container["resources"][section][field]
             else:
                 variables[entry["name"]] = expand_variables(entry.get("value", ""))
-        mounts = {mount["mountPath"]: self._volumes[mount["name"]] for mount in container["volumeMounts"]}
+        mounts = {
+            mount["mountPath"]: self._volumes[mount["name"]] for mount in container["volumeMounts"]
+        }
 
         def replace_mount_path(match: re.Match[str]) -> str:
             [mount_path] = (path for path in mounts if Path(match[0]).is_relative_to(path))
             return str(mounts[mount_path] / Path(match[0]).relative_to(mount_path))
 
-        arguments = [re.sub(r"(?<==)/.*", replace_mount_path, expand_variables(text)) for text in container["args"]]
+        arguments = [
+            re.sub(r"(?<==)/.*", replace_mount_path, expand_variables(text))
+            for text in container["args"]
+        ]
         self._container = container
         with self._kubelet.get_log_file(self._name).open("ab") as log:
             self.process = subprocess.Popen(
@@ -139,7 +161,9 @@ class Pod:
         for name in "readinessProbe", "startupProbe", "livenessProbe":
             probe = self._container[name]["httpGet"]
             assert probe["scheme"] == "HTTPS"
-            connection = http.client.HTTPSConnection(self.address, ports[probe["port"]], timeout=5, context=tls)
+            connection = http.client.HTTPSConnection(
+                self.address, ports[probe["port"]], timeout=5, context=tls
+            )
             try:
                 connection.request("GET", probe["path"])
                 if connection.getresponse().status != http.HTTPStatus.OK:
@@ -179,7 +203,11 @@ class Kubelet(threading.Thread):
         subnet = f"127.{random.randrange(1, 255)}.{random.randrange(1, 255)}"
         self._addresses = (f"{subnet}.{host}" for host in itertools.count(1))
         self.environment = {
-            **{name: value for name, value in os.environ.items() if not name.startswith("FRESHPIPE_")},
+            **{
+                name: value
+                for name, value in os.environ.items()
+                if not name.startswith("FRESHPIPE_")
+            },
             "PATH": image_path,
             "KUBERNETES_SERVICE_HOST": "127.0.0.1",
             "KUBERNETES_SERVICE_PORT": str(api.port),
@@ -189,7 +217,10 @@ class Kubelet(threading.Thread):
     def add_node(self, name: str, zone: str) -> None:
         capacity = {"cpu": "64", "memory": "256Gi", "pods": "100"}
         node = {
-            "metadata": {"name": name, "labels": {"kubernetes.io/hostname": name, ZONE_LABEL: zone}},
+            "metadata": {
+                "name": name,
+                "labels": {"kubernetes.io/hostname": name, ZONE_LABEL: zone},
+            },
             "status": {"capacity": capacity, "allocatable": capacity},
         }
         self.api.call_api("POST", "/api/v1/nodes", node)
@@ -200,7 +231,10 @@ class Kubelet(threading.Thread):
     def mount_secret(self, name: str) -> Path:
         """Updates the files at once through a symbolic link, as a kubelet does."""
         secret = self.api.call_api("GET", f"{self.namespace_path}/secrets/{name}")
-        directory, version = self.directory / "secrets" / name, secret["metadata"]["resourceVersion"]
+        directory, version = (
+            self.directory / "secrets" / name,
+            secret["metadata"]["resourceVersion"],
+        )
         previous_version = self._secret_versions.get(name)
         if version != previous_version:
             (directory / version).mkdir(parents=True)
@@ -238,12 +272,16 @@ class Kubelet(threading.Thread):
 
     def _provision_volumes(self) -> None:
         """Creates a volume in the zone that the scheduler has selected."""
-        for claim in self.api.call_api("GET", f"{self.namespace_path}/persistentvolumeclaims")["items"]:
+        for claim in self.api.call_api("GET", f"{self.namespace_path}/persistentvolumeclaims")[
+            "items"
+        ]:
             metadata = claim["metadata"]
             node_name = metadata.get("annotations", {}).get("volume.kubernetes.io/selected-node")
             if node_name is None or "volumeName" in claim["spec"]:
                 continue
-            zone = self.api.call_api("GET", f"/api/v1/nodes/{node_name}")["metadata"]["labels"][ZONE_LABEL]
+            zone = self.api.call_api("GET", f"/api/v1/nodes/{node_name}")["metadata"]["labels"][
+                ZONE_LABEL
+            ]
             term = {"matchExpressions": [{"key": ZONE_LABEL, "operator": "In", "values": [zone]}]}
             specification = {
                 "capacity": claim["spec"]["resources"]["requests"],
@@ -259,7 +297,10 @@ class Kubelet(threading.Thread):
     def _synchronize_pods(self) -> None:
         listed = self.api.call_api("GET", f"{self.namespace_path}/pods")["items"]
         resources = {each["metadata"]["uid"]: each for each in listed if "nodeName" in each["spec"]}
-        pods = {uid: self.pods.get(uid) or Pod(self, each, next(self._addresses)) for uid, each in resources.items()}
+        pods = {
+            uid: self.pods.get(uid) or Pod(self, each, next(self._addresses))
+            for uid, each in resources.items()
+        }
         for uid in self.pods.keys() - pods.keys():
             self.pods[uid].kill_process()
         self.pods = pods
@@ -273,14 +314,17 @@ class Kubelet(threading.Thread):
         domains = {
             service["metadata"]["name"]: service["spec"]["selector"]
             for service in services
-            if service["spec"]["clusterIP"] == "None" and service["spec"].get("publishNotReadyAddresses")
+            if service["spec"]["clusterIP"] == "None"
+            and service["spec"].get("publishNotReadyAddresses")
         }
         lines = ["127.0.0.1 localhost"]
         for pod in self.pods.values():
             specification, labels = pod.resource["spec"], pod.resource["metadata"]["labels"]
             domain = specification.get("subdomain")
             if domain in domains and domains[domain].items() <= labels.items():
-                lines.append(f"{pod.address} {specification['hostname']}.{domain}.{self._namespace}.svc")
+                lines.append(
+                    f"{pod.address} {specification['hostname']}.{domain}.{self._namespace}.svc"
+                )
         new_file = self._hosts_file.with_suffix(".new")
         new_file.write_text("\n".join(lines) + "\n")
         new_file.replace(self._hosts_file)

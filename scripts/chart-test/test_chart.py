@@ -42,7 +42,11 @@ VALUES = {
     "javaOptions": "-Xmx384m -XX:TieredStopAtLevel=1",
 }
 # The pods share one network stack, so each listens only on its own address.
-CONFIG = {"listen_host": "$(POD_NAME).kestrel.fraud.svc", "memory_limit": "64MiB", "disk_reserve": "0B"}
+CONFIG = {
+    "listen_host": "$(POD_NAME).kestrel.fraud.svc",
+    "memory_limit": "64MiB",
+    "disk_reserve": "0B",
+}
 
 
 def build_image(root: Path) -> str:
@@ -66,10 +70,18 @@ class ChartTest(unittest.TestCase):
         self.addCleanup(self.api.stop_processes)
         self.api.start_processes()
         labels = {"pod-security.kubernetes.io/enforce": "restricted"}
-        self.api.call_api("POST", "/api/v1/namespaces", {"metadata": {"name": "fraud", "labels": labels}})
-        storage_class = {"metadata": {"name": "zonal"}, "provisioner": "test", "volumeBindingMode": "WaitForFirstConsumer"}
+        self.api.call_api(
+            "POST", "/api/v1/namespaces", {"metadata": {"name": "fraud", "labels": labels}}
+        )
+        storage_class = {
+            "metadata": {"name": "zonal"},
+            "provisioner": "test",
+            "volumeBindingMode": "WaitForFirstConsumer",
+        }
         self.api.call_api("POST", "/apis/storage.k8s.io/v1/storageclasses", storage_class)
-        self.kubelet = Kubelet(self.api, "fraud", self.directory, build_image(self.directory / "image"))
+        self.kubelet = Kubelet(
+            self.api, "fraud", self.directory, build_image(self.directory / "image")
+        )
         for index in range(6):
             self.kubelet.add_node(f"machine-{index}", "abc"[index % 3])
         self.kubelet.start()
@@ -106,15 +118,28 @@ class ChartTest(unittest.TestCase):
     def install_release(self) -> None:
         self.run_init("--kubernetes=kestrel", "--namespace=fraud", "--nodes=3", "--partitions=8")
         account_path = f"{self.kubelet.namespace_path}/serviceaccounts/default"
-        self.wait_for(partial(self.api.call_api, "GET", account_path), "the namespace has its account")
-        self.assertIn("has no volumes", self.run_helm("install", "--values=values.json", exit_code=1))
-        self.run_helm("install", "--values=values.json", "--set=phase=format,nodeCount=3", "--wait", "--wait-for-jobs")
+        self.wait_for(
+            partial(self.api.call_api, "GET", account_path), "the namespace has its account"
+        )
+        self.assertIn(
+            "has no volumes", self.run_helm("install", "--values=values.json", exit_code=1)
+        )
+        self.run_helm(
+            "install",
+            "--values=values.json",
+            "--set=phase=format,nodeCount=3",
+            "--wait",
+            "--wait-for-jobs",
+        )
         self.run_helm("upgrade", "--reuse-values", "--set=phase=run", "--wait")
         self.assertEqual(self.count_ready_pods(), 3)
         self.run_client("apply", "pipeline.yaml", "--wait")
         zones = {pod: self.get_zone(self.get_pod(pod)) for pod in (1, 2, 3)}
         self.assertEqual(sorted(zones.values()), ["a", "b", "c"])
-        self.wait_for(lambda: {node["id"]: node["zone"] for node in self.list_nodes()} == zones, "nodes have zones")
+        self.wait_for(
+            lambda: {node["id"]: node["zone"] for node in self.list_nodes()} == zones,
+            "nodes have zones",
+        )
 
     def refuse_format(self) -> None:
         pod_ids = self.list_pod_ids()
@@ -136,9 +161,17 @@ class ChartTest(unittest.TestCase):
         self.run_kubectl("delete", "pod", "kestrel-1", "--force")
         self.wait_for(lambda: self.count_ready_pods() == 2, "the pod is gone")
         with self.assertRaises(urllib.error.HTTPError) as refusal:
-            self.wait_for(lambda: self.get_budget()["disruptionsAllowed"] == 0, "the budget is used")
-            eviction = {"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": "kestrel-2"}}
-            self.api.call_api("POST", f"{self.kubelet.namespace_path}/pods/kestrel-2/eviction", eviction)
+            self.wait_for(
+                lambda: self.get_budget()["disruptionsAllowed"] == 0, "the budget is used"
+            )
+            eviction = {
+                "apiVersion": "policy/v1",
+                "kind": "Eviction",
+                "metadata": {"name": "kestrel-2"},
+            }
+            self.api.call_api(
+                "POST", f"{self.kubelet.namespace_path}/pods/kestrel-2/eviction", eviction
+            )
         self.assertEqual(refusal.exception.code, 429)
         self.wait_for_pods(3)
         self.assertEqual(len(list((self.directory / "volumes").iterdir())), 4)
@@ -169,21 +202,28 @@ class ChartTest(unittest.TestCase):
         self.run_kubectl("delete", "persistentvolumeclaim", "data-kestrel-4")
         self.run_init("revoke-node", "4")
         for ordinal in 1, 2, 3:
-            self.wait_for(partial(self.verify_certificate, ordinal), "the node has the new authority's certificate")
+            self.wait_for(
+                partial(self.verify_certificate, ordinal),
+                "the node has the new authority's certificate",
+            )
 
     def restore_backup(self) -> None:
         backup_id = json.loads(self.run_client("backup", "create", "--json"))["backup_id"]
         self.run_program("helm", "uninstall", "kestrel", "--namespace=fraud")
         self.run_kubectl("delete", "pods", "--all", "--force")
         self.assertIn("node 5  pod kestrel-4", self.run_init("add-node"))
-        values = f"--set=phase=restore,nodeCount=4,restore.backup={backup_id},restore.role=replacement"
+        values = (
+            f"--set=phase=restore,nodeCount=4,restore.backup={backup_id},restore.role=replacement"
+        )
         arguments = "install", "--values=values.json", values, "--wait", "--wait-for-jobs"
         self.assertIn("the volume data-kestrel-1 exists", self.run_helm(*arguments, exit_code=1))
         self.run_kubectl("delete", "persistentvolumeclaims", "--all")
         self.run_helm(*arguments)
         self.upgrade_release("phase=run")
         self.wait_for_pods(4)
-        self.wait_for(lambda: [node["id"] for node in self.list_nodes()] == [1, 2, 3, 5], "all nodes are up")
+        self.wait_for(
+            lambda: [node["id"] for node in self.list_nodes()] == [1, 2, 3, 5], "all nodes are up"
+        )
 
     def verify_certificate(self, ordinal: int) -> bool:
         """Raises ssl.SSLError unless the current ca.pem accepts the pod as the HTTP Service."""
@@ -195,7 +235,10 @@ class ChartTest(unittest.TestCase):
     def write_round(self) -> None:
         """Writes one event for each card."""
         now_ms = int(time.time() * 1000)
-        events = [{"event_id": uuid.uuid4().hex, "event_time": now_ms, "card_id": card} for card in range(CARD_COUNT)]
+        events = [
+            {"event_id": uuid.uuid4().hex, "event_time": now_ms, "card_id": card}
+            for card in range(CARD_COUNT)
+        ]
         with self.connect_client() as client:
             for result in client.write_events("payments", events):
                 self.assertIn(result.status, (WriteStatus.ACCEPTED, WriteStatus.DUPLICATE), result)
@@ -222,14 +265,20 @@ class ChartTest(unittest.TestCase):
             reads = [KeyRead("cards", card) for card in range(CARD_COUNT)]
             context = client.read_context(reads, consistency="latest", timeout_ms=30_000)
         self.assertIs(context.status, ReadStatus.FRESH, context)
-        self.assertEqual({result.features["count"] for result in context.results}, {self.round_count})
+        self.assertEqual(
+            {result.features["count"] for result in context.results}, {self.round_count}
+        )
 
     def connect_client(self) -> Client:
         # Python does not use the hosts file, so it connects by address.
         tls = ssl.create_default_context(cafile=self.directory / "kestrel/ca.pem")
         tls.check_hostname = False
         urls = [f"https://{pod.address}:{BASE_PORT}" for pod in self.list_node_pods()]
-        return Client(urls, ssl_context=tls, auth_token=(self.directory / "kestrel/admin.token").read_text().strip())
+        return Client(
+            urls,
+            ssl_context=tls,
+            auth_token=(self.directory / "kestrel/admin.token").read_text().strip(),
+        )
 
     def list_node_pods(self) -> list[Pod]:
         return [pod for pod in self.kubelet.pods.values() if "subdomain" in pod.resource["spec"]]
@@ -238,7 +287,11 @@ class ChartTest(unittest.TestCase):
         return {pod.resource["metadata"]["uid"] for pod in self.list_node_pods()}
 
     def get_pod(self, ordinal: int) -> Pod:
-        [pod] = (pod for pod in self.list_node_pods() if pod.resource["metadata"]["name"] == f"kestrel-{ordinal}")
+        [pod] = (
+            pod
+            for pod in self.list_node_pods()
+            if pod.resource["metadata"]["name"] == f"kestrel-{ordinal}"
+        )
         return pod
 
     def get_zone(self, pod: Pod) -> str:
@@ -246,7 +299,9 @@ class ChartTest(unittest.TestCase):
         return str(node["metadata"]["labels"][ZONE_LABEL])
 
     def get_budget(self) -> Any:
-        return self.api.call_api("GET", "/apis/policy/v1/namespaces/fraud/poddisruptionbudgets/kestrel")["status"]
+        return self.api.call_api(
+            "GET", "/apis/policy/v1/namespaces/fraud/poddisruptionbudgets/kestrel"
+        )["status"]
 
     def get_stateful_set(self) -> Any:
         return self.api.call_api("GET", "/apis/apps/v1/namespaces/fraud/statefulsets/kestrel")
@@ -255,7 +310,11 @@ class ChartTest(unittest.TestCase):
         return int(self.get_stateful_set()["status"].get("readyReplicas", 0))
 
     def list_nodes(self) -> list[Any]:
-        return [node for node in json.loads(self.run_client("status", "--json"))["nodes"] if node["state"] == "UP"]
+        return [
+            node
+            for node in json.loads(self.run_client("status", "--json"))["nodes"]
+            if node["state"] == "UP"
+        ]
 
     def wait_for(self, condition: Callable[[], bool], description: str) -> None:
         wait_until(lambda: self.kubelet.failure or condition(), description)
@@ -265,8 +324,12 @@ class ChartTest(unittest.TestCase):
         def is_rolled_out() -> bool:
             stateful_set = self.get_stateful_set()
             status = stateful_set["status"]
-            counts = {status.get(name) for name in ("replicas", "updatedReplicas", "availableReplicas")}
-            return status.get("observedGeneration") == stateful_set["metadata"]["generation"] and counts == {pod_count}
+            counts = {
+                status.get(name) for name in ("replicas", "updatedReplicas", "availableReplicas")
+            }
+            return status.get("observedGeneration") == stateful_set["metadata"][
+                "generation"
+            ] and counts == {pod_count}
 
         self.wait_for(is_rolled_out, f"{pod_count} pods are updated and available")
 
@@ -293,15 +356,28 @@ class ChartTest(unittest.TestCase):
 
     def run_helm(self, command: str, *arguments: str, exit_code: int = 0) -> str:
         chart = str(PACKAGE / "chart")
-        return self.run_program("helm", command, "kestrel", chart, "--namespace=fraud", *arguments, exit_code=exit_code)
+        return self.run_program(
+            "helm", command, "kestrel", chart, "--namespace=fraud", *arguments, exit_code=exit_code
+        )
 
     def run_kubectl(self, *arguments: str) -> str:
         return self.run_program("kubectl", "--namespace=fraud", *arguments)
 
     def run_program(self, *command: str, exit_code: int = 0) -> str:
         """Returns the standard output of a success, or the standard error of an expected failure."""
-        environment = self.kubelet.environment | {"KUBECONFIG": str(self.api.kubeconfig), "HOME": str(self.directory)}
-        result = subprocess.run(command, cwd=self.directory, env=environment, capture_output=True, text=True, timeout=360)
+        environment = self.kubelet.environment | {
+            "KUBECONFIG": str(self.api.kubeconfig),
+            "HOME": str(self.directory),
+        }
+        result = subprocess.run(
+            command,
+            cwd=self.directory,
+            env=environment,
+            capture_output=True,
+            text=True,
+            timeout=360,
+            check=False,
+        )
         self.assertEqual(result.returncode, exit_code, f"{command}: {result.stdout}{result.stderr}")
         return result.stderr if exit_code else result.stdout
 

@@ -61,11 +61,15 @@ class GrpcTest(unittest.TestCase):
         self.assertIn(text, raised.exception.details())
 
     def test_values_keep_their_types(self) -> None:
-        payment = create_payment("types", amount=2**63 - 1, rate=1.7e308, note="NaN", approved=False)
+        payment = create_payment(
+            "types", amount=2**63 - 1, rate=1.7e308, note="NaN", approved=False
+        )
         second = {**payment, "event_id": "second", "event_time": payment["event_time"] + 1}
         written = write_events(payment, {**second, "note": "é😀"})
 
-        response = read_context({"view": "cards", "key": "types"}, session_token=written.session_token)
+        response = read_context(
+            {"view": "cards", "key": "types"}, session_token=written.session_token
+        )
 
         self.assertEqual(response.status, messages.FRESH)
         self.assertTrue(response.HasField("staleness_bound_ms"))
@@ -88,7 +92,9 @@ class GrpcTest(unittest.TestCase):
     def test_decision_has_the_context_before_its_event(self) -> None:
         with Client(CLUSTER_URL) as cluster:
             cluster.write_rows("merchants", [{"merchant_id": "m-4", "category": "fuel"}])
-        event = encode_event(create_payment("decision", merchant_id="m-4", approved=True, amount=1e7))
+        event = encode_event(
+            create_payment("decision", merchant_id="m-4", approved=True, amount=1e7)
+        )
         reads = {"view": "cards"}, {"view": "card_merchants"}, {"table": "merchants", "key": "m-4"}
 
         response = read_context(
@@ -125,11 +131,15 @@ class GrpcTest(unittest.TestCase):
         events[7]["amount"] = 12.5
 
         statuses = [result.status for result in write_events(*events).results]
-        response = read_context(*({"view": "cards", "key": f"batch-{index}"} for index in range(900)))
+        response = read_context(
+            *({"view": "cards", "key": f"batch-{index}"} for index in range(900))
+        )
 
         self.assertEqual(statuses.pop(7), messages.REJECTED)
         self.assertEqual(statuses, [messages.ACCEPTED] * 2999)
-        self.assertEqual(sum(result.features["count"].long_value for result in response.results), 2999)
+        self.assertEqual(
+            sum(result.features["count"].long_value for result in response.results), 2999
+        )
 
     def test_bad_request_names_its_cause_and_stores_nothing(self) -> None:
         invalid, missing = grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.NOT_FOUND
@@ -143,8 +153,12 @@ class GrpcTest(unittest.TestCase):
         not_finite = {**payment, "rate": math.nan}
         self.assert_error(invalid, "/1/rate is NaN", lambda: write_events(payment, not_finite))
         too_large = {**payment, "note": "x" * (4 << 20)}
-        self.assert_error(grpc.StatusCode.RESOURCE_EXHAUSTED, "4194304", lambda: write_events(too_large))
-        raw_call = grpc.insecure_channel(GRPC_ADDRESS).unary_unary("/freshpipe.v1.ContextService/WriteEvents")
+        self.assert_error(
+            grpc.StatusCode.RESOURCE_EXHAUSTED, "4194304", lambda: write_events(too_large)
+        )
+        raw_call = grpc.insecure_channel(GRPC_ADDRESS).unary_unary(
+            "/freshpipe.v1.ContextService/WriteEvents"
+        )
         self.assert_error(invalid, "is no WriteEventsRequest", lambda: raw_call(b"\xff"))
         self.assert_error(invalid, "unknown field numbers [15]", lambda: raw_call(b"\x78\x01"))
         compressed_call = partial(raw_call, bytes(5 << 20), compression=grpc.Compression.Gzip)
@@ -174,12 +188,17 @@ class PythonClientTest(unittest.TestCase):
             counts = []
             for _ in range(20):
                 client.write_events("payments", [create_payment(card_id)])
-                response = read_context({"view": "cards", "key": card_id}, session_token=client.session_token)
+                response = read_context(
+                    {"view": "cards", "key": card_id}, session_token=client.session_token
+                )
                 self.assertEqual(response.session_token, "sidecar")
                 counts.append(response.results[0].features["count"].long_value)
             return counts
 
-        with Client(SIDECAR_URL, session_token="sidecar") as client, ThreadPoolExecutor(8) as executor:
+        with (
+            Client(SIDECAR_URL, session_token="sidecar") as client,
+            ThreadPoolExecutor(8) as executor,
+        ):
             results = list(executor.map(count_payments, (f"shared-{index}" for index in range(8))))
             context = client.read_context([KeyRead("cards", "shared-0")], timeout_ms=TIMEOUT_MS)
 
