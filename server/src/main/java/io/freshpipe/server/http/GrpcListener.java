@@ -130,6 +130,13 @@ final class GrpcListener implements AutoCloseable {
     }
   }
 
+  static MethodDescriptor<byte[], byte[]> describeMethod(String name) {
+    return MethodDescriptor.newBuilder(ByteMarshaller.INSTANCE, ByteMarshaller.INSTANCE)
+        .setType(MethodDescriptor.MethodType.UNARY)
+        .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE_NAME, name))
+        .build();
+  }
+
   int getPort() {
     return server.getPort();
   }
@@ -169,10 +176,7 @@ final class GrpcListener implements AutoCloseable {
 
   private void addMethod(ServerServiceDefinition.Builder service, Method method) {
     service.addMethod(
-        MethodDescriptor.newBuilder(ByteMarshaller.INSTANCE, ByteMarshaller.INSTANCE)
-            .setType(MethodDescriptor.MethodType.UNARY)
-            .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE_NAME, method.name()))
-            .build(),
+        describeMethod(method.name()),
         ServerCalls.asyncUnaryCall(
             (message, call) ->
                 serveCall(method, message, (ServerCallStreamObserver<byte[]>) call)));

@@ -33,6 +33,10 @@ public final class Sidecar implements AutoCloseable {
 
   private final GatewayClients clients;
   private final ExecutorService workers = HttpServer.createWorkers();
+  private final RequestMetrics metrics = new RequestMetrics();
+  private final RequestMemory memory;
+  private final ContextRoutes contexts;
+  private final EventRoutes events;
   private final HttpListener listener;
   private final @Nullable GrpcListener grpcListener;
 
@@ -80,31 +84,23 @@ public final class Sidecar implements AutoCloseable {
     // Each further client would cost the nodes its own frames.
     EventLoopGroup eventLoops = Sockets.createEventLoops("sidecar", 1);
     clients = GatewayClients.create(eventLoops, loop -> builder.eventLoop(loop).connect());
-    RequestMetrics metrics = new RequestMetrics();
     DataGateway gateway = new RemoteGateway(clusterUrl, createSharedSession());
-    RequestMemory memory = new RequestMemory(budget, HttpServer.MAX_MEMORY_WAIT);
-    ContextRoutes contexts = new ContextRoutes(gateway, clients, metrics, workers, memory);
-    EventRoutes events = new EventRoutes(gateway, clients, metrics, memory);
+    memory = new RequestMemory(budget, HttpServer.MAX_MEMORY_WAIT);
+    contexts = new ContextRoutes(gateway, clients, metrics, workers, memory);
+    events = new EventRoutes(gateway, clients, metrics, memory);
+    SidecarWarmUp warmUp =
+        SidecarWarmUp.selectNames(clients.getMainClient().getRoutingTable().catalog());
+    try (HttpListener scratch = openHttpPort(0, clusterUrl)) {
+      warmUp.sendHttpRequest(scratch.getPort());
+    }
+    if (grpcPort != null) {
+      try (GrpcListener scratch = openGrpcPort(0)) {
+        warmUp.sendGrpcRequest(scratch.getPort());
+      }
+    }
     // It opens first, so that a successful /readyz covers both ports.
-    grpcListener =
-        grpcPort == null
-            ? null
-            : new GrpcListener(
-                eventLoops.next(),
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), grpcPort),
-                contexts::readContext,
-                events::writeEvents,
-                workers,
-                memory);
-    listener =
-        new HttpListener(
-            eventLoops,
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
-            NodeSecurity.NONE,
-            HttpLimits.createDefault(budget),
-            createRouter(clusterUrl, contexts, events),
-            workers,
-            metrics);
+    grpcListener = grpcPort == null ? null : openGrpcPort(grpcPort);
+    listener = openHttpPort(port, clusterUrl);
   }
 
   public int getPort() {
@@ -134,7 +130,28 @@ public final class Sidecar implements AutoCloseable {
     return Session.fromToken(session.toToken() + "~");
   }
 
-  private Router createRouter(String clusterUrl, ContextRoutes contexts, EventRoutes events) {
+  private HttpListener openHttpPort(int port, String clusterUrl) throws IOException {
+    return new HttpListener(
+        clients.eventLoops(),
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+        NodeSecurity.NONE,
+        HttpLimits.createDefault(memory.getBudget()),
+        createRouter(clusterUrl),
+        workers,
+        metrics);
+  }
+
+  private GrpcListener openGrpcPort(int port) throws IOException {
+    return new GrpcListener(
+        clients.eventLoops().next(),
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+        contexts::readContext,
+        events::writeEvents,
+        workers,
+        memory);
+  }
+
+  private Router createRouter(String clusterUrl) {
     Router router =
         new Router("a sidecar serves only reads and events, and the cluster is at " + clusterUrl);
     contexts.addRoutes(router);
