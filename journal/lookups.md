@@ -16,7 +16,7 @@
 HTTP, the Kafka port, topics and applications all write through the Java client. `LookupGate` holds a write there until `LookupTask` has its values, which `LookupValues` puts into every key's record.
 The stored event is then an ordinary one. No log or segment format changes, and the catalog gains field 2 of `StreamExtensions`.
 
-- **Reads** are `latest`, with no cache, so a row that was acknowledged before an event was sent is found. The writes of one poll share a batch for each view, with each key once. A decision reads alone, so that another key's stalled partition cannot delay it.
+- **Reads** are `latest`, with no cache, so a row that was acknowledged before an event was sent is found. Concurrent writes share a batch for each view, with each key once. A decision reads alone, so that another key's stalled partition cannot delay it.
 - **Order.** A held write delays only its producer's later writes that share a key. One queue for all would let one stalled row stop a node's whole Kafka port.
 - **Keys.** The client has no SQL compiler, and must not gain one. `KeyTranslator` turns a subset of SQL into postfix steps, which share `Utf8Strings` with the compiled expressions.
 - **Failure** is a stored fact. `NAME_failed` is false after a lookup, true after a failed one, and null if none was made. An expression that reads a failed field has an evaluation error, so the existing `incomplete_features` marks exactly the affected windows.
@@ -35,14 +35,17 @@ The stored event is then an ordinary one. No log or segment format changes, and 
 
 ## Cost
 
-Three nodes and a Java client shared 6 CPUs of a busy host. Events had three keys, and one lookup in a table of 100,000 rows with skewed keys. Each figure is from 10 s, in two alternating rounds after a warm-up.
+`bench --decide --replay-rate 0` ran the payments of `lookups.yaml` with their lookup, and with the category sent instead, on a busy host. Each row is one run of each, of 15 s after a warm-up.
 
-| load | CPU seconds, without and with | median in ms, without and with |
-| --- | --- | --- |
-| 10,000 writes/s | 26.2 and 25.6; 21.5 and 25.3 | 10.4 and 15.3; 8.7 and 20.3 |
-| 500 decisions/s | 14.5 and 16.6; 15.7 and 15.7 | 1.7 and 1.9; 1.9 and 1.9 |
+| build | CPUs; payments a second | cores of nodes and generator, without and with | a decision's median in ms, without and with |
+| --- | --- | --- | --- |
+| A batch for each poll | 6; 4,500 | 2.60 and 3.61 | 13.9 and 19.4 |
+| Batches four round trips apart | 6; 4,500 | 3.04 and 2.96 | 9.4 and 9.7 |
+| The same | 3; 1,350 | 2.20 and 2.19; a further run without had 2.12 | 8.0 and 12.3; that run had 5.0 |
 
-Much of that CPU time is the nodes' fixed cost, so the ratio at saturation is unknown. The client's own time for writes rose by 30% and 68%.
+Producers sent about one key in each batch, so each lookup cost its own frames. With the linger, the CPU time is within the noise, which is large: a paced loop spends whatever time it has.
+A decision's median misses the target of 2 ms when the nodes are paced, since its `latest` read waits for a poll of the other voters. On idle nodes it was 0.2 ms.
+A plain `FRESH` read would save that poll. It was declined, since a payment right after a row's update could then get the old row.
 
 ## Beside other features
 
@@ -54,4 +57,4 @@ Much of that CPU time is the nodes' fixed cost, so the ratio at saturation is un
 | Erasure | A looked-up value is part of its event, and goes with it. `LookupCheck` refuses a source that can hold an entity's key. Other values of an erased row stay in the events that copied them. |
 | Freshness | A topic's event is unacknowledged while it waits, so its stream's bound grows. A lookup of that stream's own view would then wait for itself, and `apply` refuses it. |
 
-`LookupTest` has the scenarios.
+`LookupTest` has the scenarios. Two runs of `lookups.yaml` with `--decide` had four faults each: a crash or an emptied disk, a pause, a cut and a slow stage. They compared 53,273 answers with the oracle and 8,823 training rows with their decisions, and found no violation.

@@ -29,6 +29,9 @@ At Kestrel Pay's rates, 35 days of a partition are about 627 segments of 362,000
 | The block index, and one block's keys | 63 to 161 |
 | One page of a Bloom filter of keys | 2 to 7 |
 
+On three nodes that shared 3 CPUs, with 1.2 million payments over 35 days and 94 segment files in all, the Python client's chargeback of a 35-day-old payment was acknowledged in a median of 17 to 23 ms.
+The slowest of 100 took 190 ms in the first round, and 23 ms in the third. A call with 10,000 chargebacks took 3.4 to 4 s. A full-size history on a cold disk has not been measured.
+
 The filter for duplicates hashes the event's second, which a chargeback lacks. So a section whose keys are its event ids also adds each key alone, for 3.6% more bytes in that section.
 A new summary field would have needed a feature level, since 0.4.0 refuses unknown ones. Marker entries in each page need none: a segment without them is searched by its index. Stubs keep their filters, so a miss needs no request to the object store.
 `RewriteHeap` omits the 10 bytes for each such record.

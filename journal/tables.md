@@ -75,4 +75,4 @@ They cannot skip anything inside the catalog, so `StreamExtensions` is an option
 
 ## Load
 
-`table load` wrote 10,000,000 CSV rows in 53 s, in one run. Three nodes with 60 partitions and the command shared 6 CPUs of a busy host. The nodes used 198 s of CPU in all, and the command 91 s. Each node then had 479 MB on disk.
+`table load` wrote 10,000,000 CSV rows in 53 s, in each of two runs. Three nodes with 60 partitions and the command shared 6 CPUs of a busy host. The nodes used 198 s of CPU in all, and the command 91 s. Each node then had 479 MB on disk.

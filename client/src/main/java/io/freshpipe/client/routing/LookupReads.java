@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /**
  * Reads the rows of lookups, and repeats a read until it is fresh. Reads are {@code latest}, so a
@@ -35,12 +36,18 @@ final class LookupReads {
   private static final long RETRY_DELAY_NANOS = 10 * MILLISECOND;
   private static final int MAX_BATCH_KEYS = 256;
 
+  /** Round trips grow with the nodes' pacing, so batches are this many of them apart. */
+  private static final int LINGER_ROUND_TRIPS = 4;
+
+  private static final long MAX_LINGER_NANOS = 25 * MILLISECOND;
+
   /** For each view or table. A large write must not fill the nodes' queues of reads. */
   private static final int MAX_BATCHES_IN_FLIGHT = 8;
 
   private final CoreContext context;
   private final Scheduler scheduler;
   private final Reader reader;
+  private final long maxLingerNanos;
   private final ReferenceSearches searches;
   private final Map<String, SourceQueue> queuesByName = new HashMap<>();
   // A partition whose last read failed has its own queue, so that it delays no batch of the others.
@@ -66,10 +73,17 @@ final class LookupReads {
     private final Map<KeyRead, List<Waiter>> waitersByRead = new LinkedHashMap<>();
     private final Scheduler.Timer sendTimer = scheduler.createTimer(this::sendBatches);
     private int sentBatchCount;
+    private long lingerNanos;
+    private long nextSendAt = Scheduler.DISTANT_PAST;
 
     void addWaiters(KeyRead read, List<Waiter> waiters) {
       waitersByRead.computeIfAbsent(read, key -> new ArrayList<>(1)).addAll(waiters);
-      sendTimer.scheduleNoLaterThan(Scheduler.DISTANT_PAST);
+      scheduleSend();
+    }
+
+    private void scheduleSend() {
+      sendTimer.scheduleNoLaterThan(
+          waitersByRead.size() < MAX_BATCH_KEYS ? nextSendAt : Scheduler.DISTANT_PAST);
     }
 
     private void sendBatches() {
@@ -94,14 +108,26 @@ final class LookupReads {
 
     private void sendBatch(List<KeyRead> reads, List<List<Waiter>> waiters) {
       sentBatchCount++;
-      sendReads(reads, ATTEMPT_NANOS, results -> finishBatch(reads, waiters, results));
+      long sentAt = scheduler.getNow();
+      nextSendAt = sentAt + lingerNanos;
+      sendReads(
+          reads,
+          ATTEMPT_NANOS,
+          results -> {
+            // A large batch takes long by itself, and its writer may be waiting to send the next.
+            lingerNanos =
+                reads.size() > MAX_BATCH_KEYS / 4
+                    ? 0
+                    : Math.min(maxLingerNanos, LINGER_ROUND_TRIPS * (scheduler.getNow() - sentAt));
+            finishBatch(reads, waiters, results);
+          });
     }
 
     private void finishBatch(
         List<KeyRead> reads, List<List<Waiter>> waiters, List<ReadResult> results) {
       sentBatchCount--;
       if (!waitersByRead.isEmpty()) {
-        sendTimer.scheduleNoLaterThan(Scheduler.DISTANT_PAST);
+        scheduleSend();
       }
       int count = reads.size();
       if (count > 1
@@ -126,18 +152,19 @@ final class LookupReads {
     }
   }
 
-  LookupReads(Scheduler scheduler, Reader reader, ReferenceSearches searches) {
-    context = searches.getContext();
-    this.scheduler = scheduler;
+  LookupReads(CoreContext context, Reader reader, RandomGenerator random, Duration maxLinger) {
+    this.context = context;
+    scheduler = context.scheduler();
+    maxLingerNanos = Math.min(MAX_LINGER_NANOS, maxLinger.toNanos());
     this.reader = reader;
-    this.searches = searches;
+    searches = new ReferenceSearches(context, random);
   }
 
   ReferenceSearches getSearches() {
     return searches;
   }
 
-  /** Reads a key together with those of the other writes of this poll. */
+  /** Reads a key together with those of the other writes of this batch. */
   void readShared(Source source, String key, Waiter waiter) {
     KeyRead read = createRead(source, key);
     selectQueue(read).addWaiters(read, List.of(waiter));

@@ -206,10 +206,6 @@ final class ReferenceSearches {
     this.random = random;
   }
 
-  CoreContext getContext() {
-    return context;
-  }
-
   /** Runs {@code callback} in a later poll, once {@code values} has the event or a refusal. */
   Search startSearch(
       StreamSchema stream,

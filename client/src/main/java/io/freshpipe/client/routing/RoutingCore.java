@@ -126,8 +126,7 @@ public final class RoutingCore {
             new DecisionAdmission(pool),
             new OffsetChecker(scheduler, pool, routing));
     encoder = new EventEncoder(routing::findTable, routing::getClusterTimeMillis);
-    LookupReads lookupReads =
-        new LookupReads(scheduler, this::read, new ReferenceSearches(context, random));
+    LookupReads lookupReads = new LookupReads(context, this::read, random, config.maxLinger());
     liveWrites =
         new WriteRouter(context, WriteRouter.LIVE, encoder, lookupReads, config.maxLinger());
     liveWrites.enableRelays(new RelayGroups(context, random));
