@@ -31,8 +31,22 @@ The `training` drill passed again: 1 million rows, 6 faults, and 2,999,857 equal
 - **The first run beside live load** had three clusters on one machine, with 50 s of steal time. Their baselines had a p99.9 of 62 to 67 ms. Beside a backfill or a training set,
   8 to 15% of decisions were not fresh. Backfills in a later run with 1 s of steal time had at most 6 such decisions, with other batch limits.
 
+## The command's stages
+
+A timeline of 1.2 million rows, with the nodes and the command on the same three CPUs, showed seven stages in sequence, most of which decoded all three copies of every event. Each figure is from one or two runs.
+
+| change | stage | seconds before | after |
+| --- | --- | --- | --- |
+| The search for retries runs only if some event lacks a copy. | Three anti-joins | 3.7 | 0 |
+| A selection of a quarter of all records scans all keys, without lists. Those scans run while the copies are compared, by two hashes from the decoder instead of MD5 over JSON. | Comparing copies, and the contexts | 13.0 | 7.8; 8.2 |
+| Later queries skip the pages that have only other keys' copies. | Joining, sorting and writing | 8.6 | 7.1; 6.3 |
+| All three | The command | 34.6 | 22.2; 22.0 |
+
+The outputs are equal in every value, and in order. DuckDB now gets a thread and 500 MB for each CPU, up to eight.
+
+**A true estimate of the events' count exhausted the memory.** With four tables of equal size, DuckDB built each hash table from the result of the previous join. The optimizer that swaps a join's sides is now off for that query.
+
 ## What remains
 
-The nodes' profile is flat: no method has over 5%. The nodes idle while the command joins and sorts, which spills from about 2 million rows on.
-Distributing the encoded rows into time ranges, and joining each in memory, would remove the spills, but needs a Parquet writer that appends ranges.
-Omitting the key lists would save about 2 µs, but a small stream would then read all history of its entities. Neither was built.
+The nodes' profile is flat: no method has over 5%. They idle while the command joins and sorts, and for the 2.5 s in which it loads its classes.
+Distributing the encoded rows into time ranges, and joining each in memory, would replace half of that last stage, but needs a Parquet writer that appends ranges.

@@ -16,12 +16,14 @@ final class ColumnWriter {
   private final @Nullable DuckDBWritableVector[] vectors;
   // For each text column, its UTF-8 values. One native call then writes all of them.
   private final byte[] @Nullable [] @Nullable [] texts;
+  private final long usedColumnLimit;
   private int rowIndex;
   private int columnIndex;
 
   /** {@code projection} has the table's column index for each of a chunk's vectors. */
   ColumnWriter(int columnCount, long[] projection) {
     this.projection = projection;
+    usedColumnLimit = Arrays.stream(projection).max().orElse(-1) + 1;
     vectors = new DuckDBWritableVector[columnCount];
     texts = new byte[columnCount][][];
   }
@@ -60,6 +62,11 @@ final class ColumnWriter {
   /** Returns whether the query reads the next column. */
   boolean isNextColumnUsed() {
     return vectors[columnIndex] != null;
+  }
+
+  /** Returns whether the query reads any column from the next one on. */
+  boolean hasUsedColumns() {
+    return columnIndex < usedColumnLimit;
   }
 
   void writeNull() {

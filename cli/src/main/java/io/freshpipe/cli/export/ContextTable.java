@@ -81,16 +81,29 @@ final class ContextTable {
     relation = name;
   }
 
-  /** Starts the scans. With {@code isLabelled}, they select only the events of the table. */
-  void submitScans(ScanJob job, ScanQuery.Kind kind, EventSelection selection, boolean isLabelled)
+  /**
+   * Starts the scans of the keys in {@code source}, a FROM clause with the alias {@code events}.
+   * With {@code isLabelled}, they select only its events.
+   */
+  void submitScans(
+      ScanJob job, ScanQuery.Kind kind, EventSelection selection, String source, boolean isLabelled)
       throws IOException, SQLException, InterruptedException, ExecutionException {
     submitScans(
         job,
         name,
         kind,
         selection,
-        "SELECT partition_%1$d, %2$s, %3$s FROM events WHERE partition_%1$d IS NOT NULL"
-            .formatted(key.entityId(), getKeyExpression(), isLabelled ? "hash" : "NULL"));
+        "SELECT partition_%1$d, %2$s, %3$s FROM %4$s WHERE partition_%1$d IS NOT NULL"
+            .formatted(key.entityId(), getKeyExpression(), isLabelled ? "hash" : "NULL", source));
+  }
+
+  /** Like {@link #submitScans}, for all keys, which spares listing them. It does not wait. */
+  void queueScansOfAllKeys(ScanJob job, ScanQuery.Kind kind, EventSelection selection)
+      throws IOException, SQLException {
+    ScanQuery query = openTable(job, name, kind, selection);
+    for (int partition = 0; partition < job.getPartitionCount(); partition++) {
+      job.queueScan(getStageName(), new ScanJob.Scan(name, partition, partition, query, _ -> true));
+    }
   }
 
   /**
@@ -124,6 +137,19 @@ final class ContextTable {
   private void submitScans(
       ScanJob job, String table, ScanQuery.Kind kind, EventSelection selection, String keySelection)
       throws IOException, SQLException, InterruptedException, ExecutionException {
+    ScanQuery query = openTable(job, table, kind, selection);
+    new KeyedScans(job, getStageName(), new ScanJob.Scan(table, 0, 0, query, _ -> true))
+        .submitScans(keySelection);
+  }
+
+  private String getStageName() {
+    return "features by " + key.entity();
+  }
+
+  /** Returns the query that fills {@code table}, without keys. */
+  private ScanQuery openTable(
+      ScanJob job, String table, ScanQuery.Kind kind, EventSelection selection)
+      throws IOException, SQLException {
     SequencedMap<String, String> columns = new LinkedHashMap<>();
     columns.put("event_hash", "BIGINT");
     columns.put("record_hash", "BIGINT");
@@ -136,10 +162,7 @@ final class ContextTable {
     columns.put("incomplete", "VARCHAR");
     job.openTable(table, columns, this::decodeContext);
     List<Integer> viewIds = views.stream().map(view -> view.definition().id()).toList();
-    ScanQuery query = new ScanQuery(kind, key.entityId(), viewIds, selection, List.of());
-    new KeyedScans(
-            job, "features by " + key.entity(), new ScanJob.Scan(table, 0, 0, query, _ -> true))
-        .submitScans(keySelection);
+    return new ScanQuery(kind, key.entityId(), viewIds, selection, List.of());
   }
 
   String getJoinClause() {
@@ -199,6 +222,9 @@ final class ContextTable {
     output.writeLong(JoinHashes.hashEvent(event));
     output.writeLong(
         JoinHashes.hashRecord(event, event.getArray(), event.getKeyStart(), event.getKeyLength()));
+    if (!output.hasUsedColumns()) {
+      return;
+    }
     BitSet incompleteColumns = new BitSet();
     int firstIndex = 0;
     String eventKey = event.decodeKey();

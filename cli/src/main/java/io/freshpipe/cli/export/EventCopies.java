@@ -18,12 +18,14 @@ record EventCopies(StreamSchema stream) {
    * Returns a FROM clause with the alias {@code events}. With {@code alignsResends}, a conflicting
    * resend has the time of its first attempt, so that an import takes it for the same event.
    */
-  String selectDistinctEvents(WorkDatabase database, boolean alignsResends) throws SQLException {
+  String selectDistinctEvents(ScanJob job, boolean alignsResends) throws SQLException {
+    WorkDatabase database = job.getDatabase();
     if (stream.keys().size() == 1) {
       return EventTable.NAME;
     }
     createVariants(database);
-    if (database.countRows("variants WHERE is_partial") > 0) {
+    job.skipUnlistedRows(EventTable.NAME, "variants");
+    if (hasPartialVariants(database)) {
       ResendTimes resendTimes = new ResendTimes(stream, database);
       boolean hasResends = alignsResends && resendTimes.linkDuplicates();
       deleteRetries(database);
@@ -35,41 +37,30 @@ record EventCopies(StreamSchema stream) {
     return "events SEMI JOIN variants USING (row_id)";
   }
 
+  /** After {@link #selectDistinctEvents}, returns false if each event is stored under all keys. */
+  boolean mayLackCopies(WorkDatabase database) throws SQLException {
+    return stream.keys().size() > 1
+        && (stream.countWrittenKeys() < stream.keys().size() || hasPartialVariants(database));
+  }
+
+  private static boolean hasPartialVariants(WorkDatabase database) throws SQLException {
+    return database.countRows("variants WHERE is_partial") > 0;
+  }
+
   /** A variant is partial if one of its keys lacks it, as after an erasure or a conflict. */
   private void createVariants(WorkDatabase database) throws SQLException {
     List<StreamSchema.KeyBinding> keys = stream.keys();
-    String expectedMask =
-        joinTerms(
-            stream.countWrittenKeys(),
-            " | ",
-            index ->
-                "if(field_%d::VARCHAR <> '', %d, 0)"
-                    .formatted(keys.get(index).fieldIndex(), 1 << index));
     database.executeSql(
         """
         CREATE OR REPLACE TABLE variants AS
         SELECT arg_min(row_id, key_index) AS row_id, arg_min(log_time, key_index) AS log_time,
-          content_hash, min(key_index) AS first_key_index, bit_or(1 << key_index) AS key_mask,
+          content_high, content_low, min(key_index) AS first_key_index, bit_or(1 << key_index) AS key_mask,
           (any_value(expected_mask) & ~key_mask) <> 0 AS is_partial
         FROM (SELECT row_id, time, log_time, list_position(%s, entity) - 1 AS key_index,
-          %s AS content_hash, %s AS expected_mask FROM events)
-        GROUP BY content_hash, time
+          content_high, content_low, expected_mask FROM events)
+        GROUP BY content_high, content_low, time
         """
-            .formatted(
-                keys.stream().map(StreamSchema.KeyBinding::entityId).toList(),
-                formatContentHash(),
-                expectedMask));
-  }
-
-  /** Returns the SQL for a hash of a record's id and fields, without its time. */
-  String formatContentHash() {
-    // DuckDB's own hash collides for strings that differ near the ends of two 8-byte blocks.
-    return "md5_number(json_array(id, %s)::VARCHAR)"
-        .formatted(
-            joinTerms(
-                stream.fields().size(),
-                ", ",
-                index -> isTimeField(index) ? "0" : "field_" + index));
+            .formatted(keys.stream().map(StreamSchema.KeyBinding::entityId).toList()));
   }
 
   /** The retry of a partial write can have a new time, which only the remaining keys store. */
@@ -78,7 +69,7 @@ record EventCopies(StreamSchema stream) {
         """
         DELETE FROM variants WHERE row_id IN (
           SELECT row_id FROM variants WHERE is_partial
-          QUALIFY first_key_index > min(first_key_index) OVER (PARTITION BY content_hash
+          QUALIFY first_key_index > min(first_key_index) OVER (PARTITION BY content_high, content_low
             ORDER BY log_time RANGE BETWEEN %1$d PRECEDING AND %1$d FOLLOWING))
         """
             .formatted(RecordTimes.RESEND_WINDOW_MILLIS));

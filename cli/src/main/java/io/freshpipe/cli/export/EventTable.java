@@ -8,6 +8,7 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.KeyFields;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.ScalarValues;
+import io.freshpipe.protocol.record.ValueTag;
 import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +28,9 @@ import java.util.function.UnaryOperator;
 
 /**
  * The table {@code events} of a job. It has the scanned record's {@code entity} and {@code key},
- * the event's {@code id}, {@code time} and {@code hash}, each field, each key's partition, and the
- * {@link JoinHashes}. A partition and a record's hash are null if the event lacks that key.
+ * the event's {@code id}, {@code time} and {@code hash}, each field, each key's partition, the
+ * {@code expected_mask} of its keys, and the {@link JoinHashes}. A partition and a record's hash
+ * are null if the event lacks that key.
  */
 final class EventTable {
   static final String NAME = "events";
@@ -46,12 +49,22 @@ final class EventTable {
     this.job = job;
     this.stream = stream;
     SequencedMap<String, String> columns = new LinkedHashMap<>();
-    columns.put("key", "VARCHAR");
-    columns.put("id", "VARCHAR");
     for (String name :
-        List.of("row_id", "entity", "time", "hash", "log_offset", "log_time", "event_hash")) {
+        List.of(
+            "row_id",
+            "entity",
+            "time",
+            "log_offset",
+            "log_time",
+            "expected_mask",
+            "content_high",
+            "content_low",
+            "hash",
+            "event_hash")) {
       columns.put(name, "BIGINT");
     }
+    columns.put("key", "VARCHAR");
+    columns.put("id", "VARCHAR");
     for (int index = 0; index < stream.fields().size(); index++) {
       columns.put("field_" + index, WorkDatabase.getSqlType(stream.fields().get(index).type()));
     }
@@ -118,15 +131,9 @@ final class EventTable {
     return List.copyOf(columns.values());
   }
 
-  /** Stores the selected events, and returns the FROM clause of {@link EventCopies}. */
-  String fetchEvents(EventSelection selection, boolean alignsResends)
-      throws InterruptedException, ExecutionException, SQLException {
-    return fetchEvents(selection, alignsResends, _ -> ScanQuery.LATEST_OFFSET);
-  }
-
-  /** Omits the records above each partition's {@code maxOffsets}. */
-  String fetchEvents(EventSelection selection, boolean alignsResends, IntToLongFunction maxOffsets)
-      throws InterruptedException, ExecutionException, SQLException {
+  /** Stores the selected events of all keys, up to each partition's {@code maxOffsets}. */
+  void fetchEvents(EventSelection selection, IntToLongFunction maxOffsets)
+      throws InterruptedException, ExecutionException {
     scanKeys(
         (key, partition) ->
             new ScanQuery(
@@ -137,7 +144,6 @@ final class EventTable {
                 List.of(),
                 maxOffsets.applyAsLong(partition),
                 0));
-    return new EventCopies(stream).selectDistinctEvents(job.getDatabase(), alignsResends);
   }
 
   /** {@code createQuery} takes a key and a partition. */
@@ -176,16 +182,27 @@ final class EventTable {
   }
 
   private void decodeEvent(long rowId, ScanRow row, RecordCursor event, ColumnWriter output) {
-    output.writeText(event.getArray(), event.getKeyStart(), event.getKeyLength());
-    output.writeText(event.getArray(), event.getEventIdStart(), event.getEventIdLength());
     output.writeLong(rowId);
     output.writeLong(event.getEntityId());
     output.writeLong(event.getTimeMillis());
-    output.writeLong(
-        output.isNextColumnUsed() ? hashEvent(event.decodeEventId(), event.getTimeMillis()) : 0);
     output.writeLong(row.offset());
     output.writeLong(row.time());
+    output.writeLong(output.isNextColumnUsed() ? computeExpectedMask(event) : 0);
+    // Queries use both halves or neither.
+    if (output.isNextColumnUsed()) {
+      JoinHashes.writeContentHashes(event, stream, output);
+    } else {
+      output.writeNull();
+      output.writeNull();
+    }
+    if (!output.hasUsedColumns()) {
+      return;
+    }
+    output.writeLong(
+        output.isNextColumnUsed() ? hashEvent(event.decodeEventId(), event.getTimeMillis()) : 0);
     output.writeLong(output.isNextColumnUsed() ? JoinHashes.hashEvent(event) : 0);
+    output.writeText(event.getArray(), event.getKeyStart(), event.getKeyLength());
+    output.writeText(event.getArray(), event.getEventIdStart(), event.getEventIdLength());
     for (int index = 0; index < stream.fields().size(); index++) {
       output.writeField(event, index, stream.fields().get(index).type());
     }
@@ -206,8 +223,25 @@ final class EventTable {
     }
   }
 
+  /** Returns a bit for each key, by its index, under which a producer has written the event. */
+  private long computeExpectedMask(RecordCursor event) {
+    long mask = 0;
+    for (int keyIndex = stream.countWrittenKeys() - 1; keyIndex >= 0; keyIndex--) {
+      int index = stream.keys().get(keyIndex).fieldIndex();
+      boolean isEmpty =
+          event.isNull(index)
+              || (event.getTag(index) == ValueTag.STRING && event.getStringLength(index) == 0);
+      mask |= isEmpty ? 0 : 1L << keyIndex;
+    }
+    return mask;
+  }
+
   private byte[] encodeKey(RecordCursor event, StreamSchema.KeyBinding binding) {
     int index = binding.fieldIndex();
+    if (event.getTag(index) == ValueTag.STRING) {
+      int start = event.getStringStart(index);
+      return Arrays.copyOfRange(event.getArray(), start, start + event.getStringLength(index));
+    }
     return String.valueOf(ScalarValues.getField(event, index, stream.fields().get(index).type()))
         .getBytes(StandardCharsets.UTF_8);
   }

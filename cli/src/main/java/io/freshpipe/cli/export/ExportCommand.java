@@ -78,7 +78,8 @@ public final class ExportCommand implements Callable<Integer> {
           previous.requireContinuation(cursor, stream, history);
           source = new NewEvents(job, stream, previous, cursor).fetchEvents(events, selection);
         } else if (entityKey == null) {
-          source = events.fetchEvents(selection, /* alignsResends= */ true, cursor::getOffset);
+          events.fetchEvents(selection, cursor::getOffset);
+          source = new EventCopies(stream).selectDistinctEvents(job, /* alignsResends= */ true);
         } else {
           fetchKeyEvents(events, selection, stream, entityKey);
         }

@@ -42,8 +42,7 @@ record NewEvents(ScanJob job, StreamSchema stream, ExportCursor previous, Export
                 // A rekey's copies of older events have new offsets.
                 .withFilter(key.addedTime() == 0 ? RecordFilter.ALL : recentRecords));
     WorkDatabase database = job.getDatabase();
-    String source =
-        new EventCopies(stream).selectDistinctEvents(database, /* alignsResends= */ true);
+    String source = new EventCopies(stream).selectDistinctEvents(job, /* alignsResends= */ true);
     if (stream.keys().size() > 1 && database.countRows(PARTIAL_EVENTS) > 0) {
       fetchEarlierCopies("equal_times", limitToPartialEvents(selection), RecordFilter.ALL, "hash");
       fetchEarlierCopies("recent", selection, recentRecords, "NULL");
@@ -94,18 +93,16 @@ record NewEvents(ScanJob job, StreamSchema stream, ExportCursor previous, Export
             """
             DELETE FROM variants WHERE row_id IN (
               WITH earlier AS MATERIALIZED (FROM equal_times UNION ALL FROM recent)
-              SELECT copy.row_id FROM (SELECT *, %1$s AS content FROM %2$s) copy
-              JOIN (SELECT *, %1$s AS content FROM earlier) other ON copy.id = other.id
+              SELECT copy.row_id FROM (FROM %1$s) copy JOIN earlier other ON copy.id = other.id
               LEFT JOIN earlier own ON own.id = other.id AND own.time = other.time
                 AND own.entity = copy.entity AND own.key = copy.key
-              WHERE (%3$s) AND (copy.time = other.time
+              WHERE (%2$s) AND (copy.time = other.time
                 OR (copy.time // 1000 = other.time // 1000
                   AND (copy.time %% 1000 = 0 OR other.time %% 1000 = 0))
-                OR (own.id IS NULL AND copy.content = other.content
-                  AND abs(copy.log_time - other.log_time) <= %4$d)))
+                OR (own.id IS NULL AND copy.content_high = other.content_high AND copy.content_low = other.content_low
+                  AND abs(copy.log_time - other.log_time) <= %3$d)))
             """
                 .formatted(
-                    new EventCopies(stream).formatContentHash(),
                     PARTIAL_EVENTS,
                     stream.keys().stream()
                         .map(

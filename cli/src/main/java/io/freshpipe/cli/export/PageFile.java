@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * under one checksum, so the scans can continue from any intact prefix. Thread-safe.
  */
 final class PageFile implements Closeable {
+  /** A row's cell is its id without this many low bits. */
+  static final int CELL_BITS = 16;
+
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int MAX_ENTRY_BYTES = 256 << 20;
   private static final byte[] NO_BYTES = new byte[0];
@@ -31,6 +35,8 @@ final class PageFile implements Closeable {
   private final Map<String, HistoryScan.Page> lastPages = new HashMap<>();
   private long sizeBytes;
   private long rowCount;
+  // Cursors skip an entry unless one of its cells is set. Null selects all entries.
+  private @Nullable BitSet selectedCells;
 
   /** An entry. Its rows have consecutive ids, which are unique in the file. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
@@ -47,6 +53,9 @@ final class PageFile implements Closeable {
     /** Returns null at the end of the file. */
     @Nullable Entry readEntry() throws IOException {
       synchronized (PageFile.this) {
+        while (position < sizeBytes && !isSelected(position)) {
+          position += HEADER_BYTES + readHeader(position).getInt();
+        }
         if (position == sizeBytes) {
           return null;
         }
@@ -104,6 +113,11 @@ final class PageFile implements Closeable {
     return rowCount;
   }
 
+  /** Lets cursors skip the entries without a row in {@code cells}, later entries included. */
+  synchronized void selectCells(BitSet cells) {
+    selectedCells = cells;
+  }
+
   synchronized boolean hasPages() {
     return sizeBytes > 0;
   }
@@ -122,13 +136,27 @@ final class PageFile implements Closeable {
     sizeBytes += HEADER_BYTES + length;
   }
 
+  /** An entry has fewer rows than bytes. */
+  private boolean isSelected(long position) throws IOException {
+    if (selectedCells == null) {
+      return true;
+    }
+    int cell = selectedCells.nextSetBit((int) (position >> CELL_BITS));
+    return cell >= 0 && cell <= (position + readHeader(position).getInt()) >> CELL_BITS;
+  }
+
+  private ByteBuffer readHeader(long position) throws IOException {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    file.seek(position);
+    file.readFully(header.array());
+    return header;
+  }
+
   private byte @Nullable [] tryReadBody(long position, long limit) throws IOException {
     if (limit - position < HEADER_BYTES) {
       return null;
     }
-    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    file.seek(position);
-    file.readFully(header.array());
+    ByteBuffer header = readHeader(position);
     int length = header.getInt();
     if (length <= 0 || length > Math.min(MAX_ENTRY_BYTES, limit - position - HEADER_BYTES)) {
       return null;

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.SQLException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -146,6 +147,27 @@ final class ScanJob implements AutoCloseable {
     scans.submitScan(() -> runScan(stage, scan, file));
   }
 
+  /** Like {@link #submitScan}, without a wait, for a query that lists no keys. */
+  void queueScan(String stage, Scan scan) {
+    PageFile file = Objects.requireNonNull(filesByTable.get(scan.table()));
+    scans.queueScan(() -> runScan(stage, scan, file));
+  }
+
+  /** Returns the share of the logs' records that the complete {@code table} has. */
+  double computeRecordShare(String table) throws SQLException {
+    long recordCount = startOffsets.listOffsets().stream().mapToLong(Long::longValue).sum();
+    return (double) Objects.requireNonNull(filesByTable.get(table)).getRowCount() / recordCount;
+  }
+
+  /** Lets later queries of the complete {@code table} omit rows whose ids {@code rows} lacks. */
+  void skipUnlistedRows(String table, String rows) throws SQLException {
+    BitSet cells = new BitSet();
+    database
+        .queryStrings("SELECT DISTINCT row_id >> %d FROM %s".formatted(PageFile.CELL_BITS, rows))
+        .forEach(cell -> cells.set(Integer.parseInt(cell)));
+    Objects.requireNonNull(filesByTable.get(table)).selectCells(cells);
+  }
+
   void awaitAllScans() throws InterruptedException, ExecutionException {
     scans.awaitAllScans();
   }
@@ -200,7 +222,7 @@ final class ScanJob implements AutoCloseable {
 
   private String quoteDescription(String description) {
     return WorkDatabase.quoteText(
-        partitionCount + " partitions, start offsets, erasure " + erasureId + ", " + description);
+        partitionCount + " partitions, distinct keys, erasure " + erasureId + ", " + description);
   }
 
   private void resetDatabase(String description) throws IOException, SQLException {

@@ -51,6 +51,9 @@ import tools.jackson.databind.node.ObjectNode;
 public final class TrainingSetCommand implements Callable<Integer> {
   private static final Pattern VIEW_PATTERN = Pattern.compile("([^:]+)(?::([1-9]\\d{0,8}))?");
 
+  /** With this share of all records selected, reading the others costs less than listing keys. */
+  private static final double MIN_RECORD_SHARE_FOR_ALL_KEYS = 0.25;
+
   /** Which events precede a live event. */
   enum Order {
     ARRIVAL,
@@ -193,21 +196,31 @@ public final class TrainingSetCommand implements Callable<Integer> {
     columns.forEach(column -> types.put(column.name(), column.sqlType()));
 
     EventSelection selection = exportOptions.createSelection(job, stream, sampleFraction);
-    String source = Labels.MATCHED_ROWS;
-    if (labels == null) {
-      source = events.fetchEvents(selection, /* alignsResends= */ false);
-    } else {
-      labels.fetchEvents(selection);
-    }
     ScanQuery.Kind kind =
         order == Order.ARRIVAL
             ? ScanQuery.Kind.ARRIVAL_CONTEXTS
             : ScanQuery.Kind.EVENT_TIME_CONTEXTS;
-    for (ContextTable context : contexts) {
-      context.submitScans(job, kind, selection, labels != null);
+    String source = Labels.MATCHED_ROWS;
+    boolean scansAllKeys = false;
+    boolean mayLackCopies = stream.keys().size() > 1;
+    if (labels == null) {
+      events.fetchEvents(selection, _ -> ScanQuery.LATEST_OFFSET);
+      scansAllKeys = job.computeRecordShare(EventTable.NAME) >= MIN_RECORD_SHARE_FOR_ALL_KEYS;
+      for (ContextTable context : scansAllKeys ? contexts : List.<ContextTable>of()) {
+        context.queueScansOfAllKeys(job, kind, selection);
+      }
+      EventCopies copies = new EventCopies(stream);
+      source = copies.selectDistinctEvents(job, /* alignsResends= */ false);
+      mayLackCopies = copies.mayLackCopies(job.getDatabase());
+    } else {
+      labels.fetchEvents(selection);
+    }
+    for (ContextTable context : scansAllKeys ? List.<ContextTable>of() : contexts) {
+      context.submitScans(
+          job, kind, selection, labels == null ? source : EventTable.NAME, labels != null);
     }
     job.awaitAllScans();
-    if (stream.keys().size() > 1) {
+    if (mayLackCopies) {
       RetryCopies copies = new RetryCopies(job, stream);
       for (ContextTable context : contexts) {
         context.fetchRetryContexts(job, kind, copies, source);

@@ -21,10 +21,11 @@ import org.jspecify.annotations.Nullable;
  * A connection to the DuckDB file in which a job keeps its labels, and joins and sorts its rows.
  */
 final class WorkDatabase implements AutoCloseable {
-  /**
-   * Each takes a share of the memory limit. Eight exceeded it with 4 million rows of 45 columns.
-   */
-  private static final int MAX_THREAD_COUNT = 4;
+  /** With half of this, a join of 4 million rows of 45 columns exceeded the memory limit. */
+  private static final long MEMORY_BYTES_PER_THREAD = 500_000_000;
+
+  private static final long MIN_MEMORY_BYTES = 4 * MEMORY_BYTES_PER_THREAD;
+  private static final long MAX_MEMORY_BYTES = 8 * MEMORY_BYTES_PER_THREAD;
 
   /** A Parquet writer holds a whole row group, which by default has 122,880 rows of any size. */
   static final String ROW_GROUP_OPTION = "ROW_GROUP_SIZE_BYTES '64MB'";
@@ -38,10 +39,16 @@ final class WorkDatabase implements AutoCloseable {
   /** Opens or creates the database. Beyond its memory limit, DuckDB uses files beside it. */
   static WorkDatabase openFile(Path file) throws SQLException {
     Properties settings = new Properties();
-    settings.put("memory_limit", "2GB");
+    int cpuCount = Runtime.getRuntime().availableProcessors();
+    // The heap's limit is a quarter of the machine's memory by default.
+    long memoryBytes =
+        Math.clamp(
+            Math.min(cpuCount * MEMORY_BYTES_PER_THREAD, Runtime.getRuntime().maxMemory()),
+            MIN_MEMORY_BYTES,
+            MAX_MEMORY_BYTES);
+    settings.put("memory_limit", memoryBytes + "B");
     settings.put(
-        "threads",
-        String.valueOf(Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors())));
+        "threads", String.valueOf(Math.min(cpuCount, memoryBytes / MEMORY_BYTES_PER_THREAD)));
     settings.put("checkpoint_threshold", "256MB");
     settings.put("force_compression", "uncompressed");
     settings.put("autoinstall_known_extensions", "false");
@@ -114,6 +121,8 @@ final class WorkDatabase implements AutoCloseable {
    * smallest steps that DuckDB has.
    */
   long executeSortedCopy(String sql) throws SQLException {
+    // With equal row counts, each join would build its hash table from all earlier joins' columns.
+    executeSql("SET disabled_optimizers = 'build_side_probe_side'");
     try {
       return executeUpdate(sql);
     } catch (SQLException e) {

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +41,30 @@ class PageFileTest {
           assertThat(file.getRowCount()).isEqualTo(2);
         }
       }
+    }
+  }
+
+  @Test
+  void cursorSkipsEntriesOutsideTheSelectedCells() throws IOException {
+    try (PageFile file = new PageFile(directory.resolve("pages"))) {
+      byte[] record = new byte[3 << PageFile.CELL_BITS];
+      for (int offset = 0; offset < 6; offset++) {
+        file.appendPage(
+            "scan",
+            new HistoryScan.Page(new byte[0], new byte[0], false),
+            List.of(new ScanRow(record, offset, 0, List.of())));
+      }
+      BitSet cells = new BitSet();
+      PageFile.Cursor cursor = file.new Cursor();
+      for (PageFile.Entry entry; (entry = cursor.readEntry()) != null; ) {
+        long offset = entry.decodeRows().getFirst().offset();
+        cells.set((int) (entry.firstRowId() >> PageFile.CELL_BITS), offset == 0 || offset == 4);
+      }
+
+      file.selectCells(cells);
+
+      // Entry 3 ends in the first cell of entry 4.
+      assertThat(readOffsets(file)).containsExactly(0L, 3L, 4L);
     }
   }
 

@@ -34,9 +34,14 @@ public final class ParallelScans implements AutoCloseable {
 
   /** Blocks while the queue is full. */
   public void submitScan(Task task) throws InterruptedException, ExecutionException {
-    if (runningCount == threadCount + MAX_QUEUED_COUNT) {
+    while (runningCount >= threadCount + MAX_QUEUED_COUNT) {
       awaitOneScan();
     }
+    queueScan(task);
+  }
+
+  /** Like {@link #submitScan}, without a wait. The task must hold little memory until it runs. */
+  public void queueScan(Task task) {
     runningCount++;
     var _ =
         results.submit(
