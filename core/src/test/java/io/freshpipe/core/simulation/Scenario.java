@@ -60,6 +60,7 @@ enum Scenario {
   FAILURE_AT_SPLIT_START(0, 0, SplitScenarios::failAtSplitStart),
   RECOVERY_DURING_SPLIT(3, 0, SplitScenarios::recoverDuringSplit),
   COMBINED_GROUPS(0, 0, RegroupingScenarios::combineUnderFaults),
+  REGIONS(6, 0, Regions::loseRegionsUnderFaults),
   // The remaining scenarios simulate several minutes.
   ID_EVICTION(3, 1, AvailabilityScenarios::resendAfterEviction),
   LIVE_OVERLOAD(3, 1, AvailabilityScenarios::overloadSmallHeap),
@@ -131,8 +132,15 @@ enum Scenario {
 
   /** Returns whether the nodes have changing pacing intervals, in two of eleven seeds. */
   boolean variesLoopLoads(long seed) {
-    return (this == RANDOM_FAULTS || this == SINGLE_FAULT || this == OBJECT_STORE)
+    return (this == RANDOM_FAULTS
+            || this == SINGLE_FAULT
+            || this == OBJECT_STORE
+            || this == REGIONS)
         && seed % 11 >= 9;
+  }
+
+  String getZone(int nodeId) {
+    return this == REGIONS ? Regions.getZone(nodeId) : "zone";
   }
 
   /** Returns null if the nodes have no object store. */

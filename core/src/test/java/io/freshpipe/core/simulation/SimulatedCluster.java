@@ -130,7 +130,7 @@ final class SimulatedCluster implements AutoCloseable {
         zones);
   }
 
-  private SimulatedCluster(
+  SimulatedCluster(
       RandomGenerator random,
       Shape shape,
       IntUnaryOperator machineNumbers,

@@ -12,6 +12,7 @@ import io.freshpipe.core.control.NodeEntry;
 import io.freshpipe.core.control.NodeState;
 import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.ArrayList;
@@ -86,7 +87,9 @@ final class Simulation {
             IntUnaryOperator.identity(),
             _ -> maxShardCount == 0 ? 0 : random.nextInt(maxShardCount + 1),
             scenario.createObjectStorage(random),
-            null)) {
+            null,
+            FeatureLevels.SUPPORTED.max(),
+            scenario::getZone)) {
       if (Boolean.getBoolean("pacing") || scenario.variesLoopLoads(seed)) {
         varyLoopLoads(cluster, new SplittableRandom(~seed));
       }

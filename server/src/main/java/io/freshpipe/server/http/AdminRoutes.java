@@ -97,7 +97,7 @@ final class AdminRoutes {
   private CompletableFuture<ApiResponse> setLeaderZones(ApiRequest request) {
     List<String> zones =
         JsonObjectReader.parseBody(request.body(), List.of("zones"))
-            .getStrings("zones", MAX_LEADER_ZONE_COUNT);
+            .getStringsOrNone("zones", MAX_LEADER_ZONE_COUNT);
     return submitCommand(new AdminCommand.SetLeaderZones(zones));
   }
 

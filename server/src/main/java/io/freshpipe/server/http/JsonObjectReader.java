@@ -158,6 +158,11 @@ final class JsonObjectReader {
     return values;
   }
 
+  List<String> getStringsOrNone(String name, int maxCount) {
+    JsonNode value = getValue(name);
+    return value.isArray() && value.isEmpty() ? List.of() : getStrings(name, maxCount);
+  }
+
   String getString(String name) {
     return convertToString(name, getValue(name));
   }
