@@ -55,6 +55,23 @@ A segment that the original had rewritten later would then have counted as erase
 Three nodes with a `file://` store took about 100 checked events a second, a fifth of them future-dated. Batches ran beside kills, before and during a split, and with a Kafka topic (10 events a second) that was then read again.
 All answers, the export and the training set were exact, every resend was a `DUPLICATE`, and no decoded file had an erased key.
 
+## Many keys
+
+One key was one metadata command, and a cluster ran about 40 a second. A command now has many keys, from an array, a file, or the requests that reached a node during its previous command.
+They are shared at the node and not at the metadata leader, whose queue and list of outcomes are bounded. An invalid key fails the whole command, so the node then bisects it, and only that key's request fails.
+On six CPUs, 128 concurrent requests now reach 321 a second with no failure, and 16 reach 41.
+
+- The erasures of a command have one time. A folded row took every erasure with its own time for one of its key, so another key's erased retry hid a later event with the same id. It now compares keys.
+- Ids are consecutive, so they lead cluster time by a millisecond for each key. Until the time has caught up, each live record is checked against the erasures. The command's 1,000 keys a request keep that to seconds.
+
+A file of 100,000 keys beside live load took 77 s on three CPUs, generator included. Its profile showed what any cluster with that many erasures would pay:
+
+| cost, in % of the event loops | cause | change |
+| --- | --- | --- |
+| 11 | A binary search through 100,000 objects, for each read and checked record | `ErasureList` interpolates in an array of hashes. |
+| 4, in one stall | Every replica scanned all erasures at the end of a batch. | It has each entity's erasures in the order of their ids. |
+| 2 | Every client's delta scanned them too. | The same. |
+
 ## Open costs
 
 Not measured: a batch at full scale, which is one replay plus a rewrite of all history, and a catalog with 350,000 erasures. Each node writes its whole metadata for every change, by estimate 16 MB then.

@@ -62,3 +62,32 @@ overloaded, so the latencies show only that Kafka suffers more from it.
 The listener and its client used 0.36 to 0.59 core, which is 14 to 18% of the total. That is within the target of 1.5x, so
 nothing was optimized. The low ratios come with slower, larger writes. A batch still waits for the connection's previous
 write, and then for its own commit and the sequence's round trip. Overlapping those is the next step for latency.
+
+## The default producer
+
+With its defaults, the Java producer has five batches of 16 KiB in flight, so its rate is 80 KiB for each round trip. Paced nodes took 55 ms for that, which is 6,900 events/s of 200 bytes.
+The five requests stayed divided between two writes, each of which waited for the other, and then for the nodes' round.
+
+`ProducerWindow` recognizes five full requests. They then form one write, which is urgent as a decision's is. A producer below its limit has no full batches, so it stays paced.
+The refill delay that gained nothing above is part of this; its own gain was not measured again.
+
+Three nodes had four CPUs, and every event had an unknown property. Each cell is one phase of 4 s, in events a second.
+
+| | 200 bytes | 1,000 bytes |
+| --- | --- | --- |
+| Before | 6,900 | 3,200 |
+| One urgent write, 16 s after the start; after 32 s | 18,900; 24,400 | 5,600 |
+| The leaders' check of the catalog is urgent too; the same times | 22,700; 30,100 | 6,200; 9,500 |
+| Batches of 1 MB | 31,300 | 53,000 |
+
+**A quarter of the large batches' rate is missed at 1,000 bytes.** It needs a round trip of 5.7 ms, and a warm one takes 8.3:
+
+| step | ms | what would remove it |
+| --- | --- | --- |
+| The producer replaces its five requests | 1.0 | Several writes in flight for each partition |
+| Decoding | 0.5 | |
+| The port confirms its catalog, and reads the epoch | 0.9 | Reading the epoch with the previous write's sequence |
+| The leaders confirm their catalog, and commit | 5.3 | Half of it, if they trusted the port. But the port's check rests on a lease, and theirs on a round trip. |
+| The sequence reaches a quorum | 0.6 | |
+
+Several partitions for each topic would multiply the window. The producer orders batches only within a partition, so a key's events would lose their order.

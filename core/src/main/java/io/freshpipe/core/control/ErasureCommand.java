@@ -156,10 +156,11 @@ public final class ErasureCommand {
 
   /**
    * Returns the erasures of the committed {@code command} in the order of its keys, or none if
-   * {@code catalog} lacks them. They have consecutive ids.
+   * {@code catalog} lacks them. They have consecutive ids, above {@code afterId}.
    */
-  public static List<Erasure> findErasures(AdminCommand.Erase command, Catalog catalog) {
-    List<Erasure> entries = catalog.getErasures().entries();
+  public static List<Erasure> findErasures(
+      AdminCommand.Erase command, Catalog catalog, long afterId) {
+    List<Erasure> entries = catalog.getErasures().listErasuresAfter(afterId);
     long firstId =
         entries.stream()
             .filter(erasure -> erasure.surrogate() == command.surrogate())

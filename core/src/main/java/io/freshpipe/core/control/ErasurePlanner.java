@@ -183,8 +183,7 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
             (Math.min(horizon, timeMillis) / BATCH_INTERVAL_MILLIS - 1) * BATCH_INTERVAL_MILLIS);
     // A longer retention accepts no event that expiredId covers, so it rises only for an erasure.
     return expiredId > progress.expiredId()
-            && catalog.getErasures().entries().stream()
-                .anyMatch(erasure -> erasure.id() <= expiredId)
+            && !catalog.getErasures().selectIds(0, expiredId).isEmpty()
         ? catalog.withErasureProgress(progress.withExpiredId(expiredId))
         : null;
   }

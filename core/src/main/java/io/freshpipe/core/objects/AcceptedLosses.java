@@ -7,6 +7,7 @@ import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.message.ClusterHistory;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -62,12 +63,8 @@ public final class AcceptedLosses {
 
   /** Returns the id of the last accepted loss whose batch is complete, or 0. */
   public static long findLastPurgedId(Erasures erasures) {
-    return erasures.entries().stream()
-        .filter(each -> each.entity().equals(ENTITY))
-        .mapToLong(Erasure::id)
-        .filter(id -> id <= erasures.progress().purgedId())
-        .max()
-        .orElse(0);
+    List<Erasure> purged = erasures.selectIds(0, erasures.progress().purgedId()).get(ENTITY);
+    return purged == null ? 0 : purged.getLast().id();
   }
 
   public static Optional<Erasure> findErasure(Erasures erasures, String objectKey) {

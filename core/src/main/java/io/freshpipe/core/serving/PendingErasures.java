@@ -42,6 +42,7 @@ record PendingErasures(Erasures erasures, long appliedId, Set<String> addedEntit
   }
 
   List<Erasure> listErasures() {
-    return erasures.entries().stream().filter(this::containsErasure).toList();
+    return (addedEntities.isEmpty() ? erasures.listErasuresAfter(appliedId) : erasures.entries())
+        .stream().filter(this::containsErasure).toList();
   }
 }

@@ -1,10 +1,10 @@
 package io.freshpipe.protocol.catalog;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToLongFunction;
@@ -26,6 +26,10 @@ public record Erasures(
     @Nullable ResendFilter resendFilter) {
   public static final Erasures NONE =
       new Erasures(List.of(), List.of(), 0, ErasureProgress.NONE, null);
+
+  public Erasures {
+    entries = ErasureList.copyOf(entries);
+  }
 
   public ResendFilter getResendFilter() {
     return Objects.requireNonNullElse(resendFilter, ResendFilter.NONE);
@@ -49,10 +53,8 @@ public record Erasures(
   public List<Erasure> findErasures(byte[] array, int start, int length) {
     List<Erasure> found = new ArrayList<>(0);
     for (long secret : secrets) {
-      long hash = Erasure.hashKey(secret, array, start, length);
-      for (int i = findIndex(hash); i < entries.size() && entries.get(i).keyHash() == hash; i++) {
-        found.add(entries.get(i));
-      }
+      ErasureList.copyOf(entries)
+          .collectErasures(Erasure.hashKey(secret, array, start, length), found);
     }
     return found;
   }
@@ -63,16 +65,20 @@ public record Erasures(
   }
 
   private Erasures numberErasures(List<Erasure> added, ToLongFunction<Erasure> getMinId) {
-    List<Erasure> all = new ArrayList<>(entries);
+    List<Erasure> numbered = new ArrayList<>();
     Set<Long> allSecrets = new LinkedHashSet<>(secrets);
     long id = lastId;
     for (Erasure erasure : added) {
       id = Math.max(id + 1, Math.max(getMinId.applyAsLong(erasure), erasure.timeMillis()));
-      all.add(erasure.withId(id));
+      numbered.add(erasure.withId(id));
       allSecrets.add(erasure.secret());
     }
-    all.sort(Comparator.comparingLong(Erasure::keyHash));
-    return new Erasures(List.copyOf(all), List.copyOf(allSecrets), id, progress, resendFilter);
+    return new Erasures(
+        ErasureList.copyOf(entries).addErasures(numbered),
+        List.copyOf(allSecrets),
+        id,
+        progress,
+        resendFilter);
   }
 
   public Erasures withProgress(ErasureProgress newProgress) {
@@ -87,10 +93,19 @@ public record Erasures(
             getResendFilter().removeThrough(expiredId));
   }
 
+  /** Returns them in no particular order. */
   public List<Erasure> listErasuresAfter(long id) {
     return id >= lastId
         ? List.of()
-        : entries.stream().filter(erasure -> erasure.id() > id).toList();
+        : selectIds(id, Long.MAX_VALUE).values().stream().flatMap(List::stream).toList();
+  }
+
+  /**
+   * Returns the erasures above {@code afterId} through {@code throughId} in ascending order, for
+   * each entity that has one. It copies none.
+   */
+  public Map<String, List<Erasure>> selectIds(long afterId, long throughId) {
+    return ErasureList.copyOf(entries).selectIds(afterId, throughId);
   }
 
   /** Omits the entries that {@code base} has. */
@@ -112,12 +127,5 @@ public record Erasures(
     return (added.isEmpty() ? this : numberErasures(added, getMinId))
         .withResendFilter(getResendFilter().applyDelta(delta.getResendFilter()))
         .withProgress(delta.progress);
-  }
-
-  /** Returns the index of the first entry whose hash is not lower. */
-  private int findIndex(long hash) {
-    Erasure probe = new Erasure(0, "", 0, hash, 0, 0, 0);
-    return ~Collections.binarySearch(
-        entries, probe, (entry, key) -> entry.keyHash() < key.keyHash() ? -1 : 1);
   }
 }

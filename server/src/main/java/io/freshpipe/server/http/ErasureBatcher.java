@@ -111,8 +111,9 @@ final class ErasureBatcher {
             random.nextLong(),
             random.nextLong(),
             keys.subList(1, keys.size()));
+    long lastId = node.getCatalog().getErasures().lastId();
     return node.submitCommand(command)
-        .thenComposeAsync(result -> finishCommand(command, result, requests))
+        .thenComposeAsync(result -> finishCommand(command, lastId, result, requests))
         .exceptionally(
             failure -> {
               requests.forEach(request -> request.outcome().completeExceptionally(failure));
@@ -121,9 +122,9 @@ final class ErasureBatcher {
   }
 
   private CompletableFuture<Void> finishCommand(
-      AdminCommand.Erase command, AdminResult result, List<Request> requests) {
+      AdminCommand.Erase command, long afterId, AdminResult result, List<Request> requests) {
     if (result.status() == AdminResult.Status.OK) {
-      List<Erasure> erasures = ErasureCommand.findErasures(command, node.getCatalog());
+      List<Erasure> erasures = ErasureCommand.findErasures(command, node.getCatalog(), afterId);
       if (erasures.isEmpty()) {
         throw ApiException.unavailable(
             "the erasure is committed, but this node has not received it; erase the key again");

@@ -203,7 +203,7 @@ final class ErasureRoutes {
     Catalog catalog = node.getCatalog();
     Erasures erasures = catalog.getErasures();
     Optional<Erasure> erasure =
-        erasures.entries().stream().filter(each -> each.id() == id).findFirst();
+        erasures.selectIds(id - 1, id).values().stream().flatMap(List::stream).findFirst();
     if (id > erasures.progress().expiredId() && erasure.isEmpty()) {
       throw new ApiException(HttpResponseStatus.NOT_FOUND, "this node knows no erasure " + id);
     }
@@ -224,11 +224,12 @@ final class ErasureRoutes {
   static void writeUnfinishedErasures(JsonGenerator json, Catalog catalog) {
     ErasureProgress progress = catalog.getErasures().progress();
     Map<String, Long> countsByState = new TreeMap<>();
-    for (Erasure erasure : catalog.getErasures().entries()) {
-      long batchId = ErasureRepeater.computeMinBatchId(catalog, erasure);
-      if (batchId > progress.purgedId()) {
-        countsByState.merge(getState(progress, batchId), 1L, Long::sum);
-      }
+    for (List<Erasure> erasures : catalog.getErasures().selectIds(0, Long.MAX_VALUE).values()) {
+      long minBatchId = ErasureRepeater.computeMinBatchId(catalog, erasures.getFirst());
+      erasures.reversed().stream()
+          .map(erasure -> Math.max(erasure.id(), minBatchId))
+          .takeWhile(batchId -> batchId > progress.purgedId())
+          .forEach(batchId -> countsByState.merge(getState(progress, batchId), 1L, Long::sum));
     }
     json.writeArrayPropertyStart("erasures");
     countsByState.forEach(
