@@ -14,8 +14,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -78,7 +81,7 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"core", "server", "bench", "cli"})
+  @ValueSource(strings = {"protocol", "core", "server", "bench", "cli"})
   void hasNoPackageCycle(String module) {
     // One file for each pair of packages, since the detector lists a cycle for each edge.
     Map<List<String>, Dependency> edges = new HashMap<>();
@@ -92,6 +95,30 @@ class ArchitectureTest {
 
     assertThat(packages).isNotEmpty();
     assertThat(CycleDetector.detectCycles(packages, edges.values())).map(Cycle::getEdges).isEmpty();
+  }
+
+  /**
+   * The client's public types must stay in one package, which therefore has two layers: the values
+   * that {@code routing} uses, and the facade that uses {@code routing}.
+   */
+  @Test
+  void keepsTheClientsValuesIndependentOfItsRouting() {
+    String routingPackage = "io.freshpipe.client.routing";
+    Set<JavaClass> valueTypes = new HashSet<>();
+    Deque<JavaClass> unvisitedTypes =
+        new ArrayDeque<>(CLASSES.getPackage(routingPackage).getClasses());
+    while (!unvisitedTypes.isEmpty()) {
+      unvisitedTypes.remove().getDirectDependenciesFromSelf().stream()
+          .map(each -> each.getTargetClass().getBaseComponentType())
+          .filter(type -> type.getPackageName().equals("io.freshpipe.client"))
+          .filter(valueTypes::add)
+          .forEach(unvisitedTypes::add);
+    }
+
+    assertThat(valueTypes)
+        .isNotEmpty()
+        .flatMap(JavaClass::getDirectDependenciesFromSelf)
+        .noneMatch(each -> each.getTargetClass().getPackageName().equals(routingPackage));
   }
 
   @Test

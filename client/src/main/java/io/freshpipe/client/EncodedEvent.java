@@ -256,7 +256,7 @@ public final class EncodedEvent {
       return null;
     }
     RecordCursor record = RecordCursor.openRecord(records.get(0).bytes());
-    return stream.findMissingLookup(record) == null ? null : stream;
+    return record.findMissingLookup(stream) == null ? null : stream;
   }
 
   EncodedEvent withRecords(List<KeyRecord> newRecords, EventLayout newLayout) {

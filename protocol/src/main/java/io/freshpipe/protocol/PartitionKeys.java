@@ -1,7 +1,5 @@
 package io.freshpipe.protocol;
 
-import io.freshpipe.protocol.record.RecordCursor;
-
 /**
  * The keys that {@link Partitioner} maps to {@code partition} of {@code partitionCount}. A split
  * divides them between {@code partition} and {@code partition + partitionCount}.
@@ -14,11 +12,5 @@ public record PartitionKeys(int partition, int partitionCount) {
     return partitionCount == 0
         || Partitioner.computePartition(entityId, array, keyStart, keyLength, partitionCount)
             == partition;
-  }
-
-  public boolean containsKeyOf(RecordCursor record) {
-    return partitionCount == 0
-        || containsKey(
-            record.getEntityId(), record.getArray(), record.getKeyStart(), record.getKeyLength());
   }
 }

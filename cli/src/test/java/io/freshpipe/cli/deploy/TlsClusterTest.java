@@ -122,7 +122,9 @@ class TlsClusterTest {
         0,
         List.of(
             new RecordOrigin(
-                RecordKind.ALIAS, false, event.getEventTime(), RecordTimes.NO_ORDER_CAP)));
+                RecordKind.ALIAS, false, event.getEventTime(), RecordTimes.NO_ORDER_CAP)),
+        List.of(),
+        false);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.freshpipe.client.routing;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 
 import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.message.ColdRanks;
 import io.freshpipe.protocol.message.Response;
 import java.util.Locale;
 
@@ -80,7 +81,9 @@ record Answer(
             context.viewFingerprint(),
             context.clockBaselines(),
             context.historyId(),
-            context.group());
+            context.group(),
+            Response.UNKNOWN_LOAD,
+            ColdRanks.NONE);
     return new Answer(nodeId, view, header, nodeBoundNanos, sentAt, receivedAt);
   }
 }

@@ -8,6 +8,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.AppendRound;
 import io.freshpipe.protocol.message.ClockBaselines;
 import io.freshpipe.protocol.message.ClockReading;
+import io.freshpipe.protocol.message.ColdRanks;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.NodeAddress;
@@ -271,7 +272,9 @@ final class FakeCluster implements ClientTransport {
                   table.replicas().size()),
               read.latest() || !needsSecondClock ? ClockBaselines.NONE : createClockBaselines(node),
               historyId,
-              List.of());
+              List.of(),
+              Response.UNKNOWN_LOAD,
+              ColdRanks.NONE);
     } else if (request instanceof Request.ReadClock) {
       return new Response.Clock(id, readClock(node));
     } else if (request instanceof Request.Write write) {

@@ -125,8 +125,9 @@ class WriteForwardingTest {
   private Response forwardWrite(int nodeId) {
     byte[] record = encode("a").getRecords().get(0).bytes();
     Request.Write write =
-        new Request.Write(
-            77, 0, 1, HistoryId.INITIAL, false, record, false, false, List.of(), nodeId);
+        new Request.Write(77, 0, 1, HistoryId.INITIAL, false, record)
+            .withChecks(false, false, List.of())
+            .withTarget(77, nodeId);
     return cluster.awaitResult(20, callback -> cluster.core.forwardWrite(write, callback));
   }
 

@@ -79,7 +79,7 @@ final class RecordProjector {
     long eventTime = record.getTimeMillis();
     if (eventTime >= record.getOrderCapMillis()
         || eventTime < expiredEndTime
-        || !stream.legacyOrder.isEvent(record.getKind(), eventTime)) {
+        || !record.getKind().isFolded(stream.legacyOrder, eventTime)) {
       return false;
     }
     long age = Window.computeAge(eventTime, evictionTime);

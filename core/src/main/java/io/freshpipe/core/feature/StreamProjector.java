@@ -92,7 +92,7 @@ final class StreamProjector {
     if (event.isCapped()) {
       setOrderCap(0, event);
     }
-    if (!stream.legacyOrder.isEvent(event.getKind(), ownEventTime)) {
+    if (!event.getKind().isFolded(stream.legacyOrder, ownEventTime)) {
       clearUpdate(0);
       return;
     }
@@ -147,7 +147,7 @@ final class StreamProjector {
         if (times[i] >= newBlock.getOrderCap(i)) {
           setOrderCap(i, newBlock.selectRecord(i));
         }
-        if (!stream.legacyOrder.isEvent(newBlock.getKind(i), times[i])) {
+        if (!newBlock.getKind(i).isFolded(stream.legacyOrder, times[i])) {
           aliases.set(i);
         }
       }

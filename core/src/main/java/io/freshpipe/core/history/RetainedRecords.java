@@ -91,7 +91,7 @@ final class RetainedRecords {
         groupBytes = 0;
       }
       if (record.getTimeMillis() >= endTime
-          || !values.legacyOrder().isEvent(record.getKind(), record.getTimeMillis())
+          || !record.getKind().isFolded(values.legacyOrder(), record.getTimeMillis())
           || values
               .expiredRecords()
               .containsRecord(record.getTimeMillis(), record.getLogAppendTimeMillis())) {

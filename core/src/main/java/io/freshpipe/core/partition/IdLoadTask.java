@@ -68,7 +68,7 @@ final class IdLoadTask implements SlicedTask<RecentIds> {
       RecordBatch batch = batches.next();
       batch.resetCursor(cursor);
       for (int i = 0; cursor.next(); i++) {
-        if (!keys.containsKeyOf(cursor)) {
+        if (!cursor.hasKeyIn(keys)) {
           continue;
         }
         ids.selectIdentity(cursor, catalog);

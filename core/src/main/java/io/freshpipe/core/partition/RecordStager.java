@@ -201,7 +201,9 @@ final class RecordStager {
             RecordBatch.NO_BATCH_ID,
             /* isDecision= */ false,
             0,
-            origins);
+            origins,
+            List.of(),
+            false);
     PendingWrite write = new PendingWrite(request, _ -> {}, host.getNowNanos());
     write.recordCount = origins.size();
     return write;

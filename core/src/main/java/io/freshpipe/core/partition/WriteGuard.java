@@ -154,7 +154,7 @@ final class WriteGuard {
     RecordCursor record = new RecordCursor();
     for (write.resetCursor(record); record.next(); ) {
       StreamSchema stream = host.getCatalog().findStream(record.getStreamId());
-      Lookup lookup = stream == null ? null : stream.findMissingLookup(record);
+      Lookup lookup = stream == null ? null : record.findMissingLookup(stream);
       if (stream != null && lookup != null) {
         return "field "
             + stream.fields().get(lookup.fieldIndex()).name()

@@ -76,7 +76,7 @@ final class RejectedCursor {
       for (long offset = batch.firstOffset(); tailRecord.next(); offset++) {
         if (tailRecord.getEntityId() == RejectedFormat.ENTITY_ID
             && tailRecord.getStreamId() == streamId
-            && keys.containsKeyOf(tailRecord)) {
+            && tailRecord.hasKeyIn(keys)) {
           visitor.accept(tailRecord, offset);
         }
       }

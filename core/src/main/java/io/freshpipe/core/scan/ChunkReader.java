@@ -317,8 +317,9 @@ final class ChunkReader implements Closeable {
   }
 
   private static boolean isEvent(StreamSchema stream, FieldValues record) {
-    return Objects.requireNonNull(stream.legacyOrder())
-        .isEvent(record.getKind(), record.getTimeMillis());
+    return record
+        .getKind()
+        .isFolded(Objects.requireNonNull(stream.legacyOrder()), record.getTimeMillis());
   }
 
   private static boolean mayAffectCopies(StreamSchema stream, FieldValues record) {

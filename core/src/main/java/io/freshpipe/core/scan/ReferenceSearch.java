@@ -168,7 +168,7 @@ final class ReferenceSearch {
     if (match == null
         || time < Math.max(minEventTime, match.eventTime())
         || (time == match.eventTime() && offset < match.offset())
-        || !Objects.requireNonNull(stream.legacyOrder()).isEvent(stored.getKind(), time)
+        || !stored.getKind().isFolded(Objects.requireNonNull(stream.legacyOrder()), time)
         || stream.getExpiredRecords().containsRecord(time, stored.getLogAppendTimeMillis())) {
       return;
     }

@@ -12,6 +12,7 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -118,13 +119,13 @@ final class CatalogProbe {
     boolean isDropped = stream.id() < minStreamId;
     node.onClientRequest(
         new Request.Write(
-            1,
-            record.partition(),
-            metadata.version(),
-            metadata.history().getCurrentId(),
-            false,
-            record.bytes(),
-            false),
+                1,
+                record.partition(),
+                metadata.version(),
+                metadata.history().getCurrentId(),
+                false,
+                record.bytes())
+            .withChecks(false, false, List.of()),
         response -> {
           if (isDropped && response instanceof Response.Written) {
             throw new InvariantViolation(

@@ -204,8 +204,8 @@ class MissedCommandTest {
             .getFirst()
             .bytes();
     Request write =
-        new Request.Write(
-            1, partition, getMetadata().version(), test.getHistoryId(), false, record, false);
+        new Request.Write(1, partition, getMetadata().version(), test.getHistoryId(), false, record)
+            .withChecks(false, false, List.of());
     if (isDuplicate) {
       assertThat(test.sendRequest(leaderId, write)).isInstanceOf(Response.Written.class);
     }

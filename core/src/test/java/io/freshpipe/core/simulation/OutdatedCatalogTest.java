@@ -271,8 +271,8 @@ class OutdatedCatalogTest {
             leader
                 .getNode()
                 .onClientRequest(
-                    new Request.Write(
-                        1, partition, oldVersion, test.getHistoryId(), false, record, true),
+                    new Request.Write(1, partition, oldVersion, test.getHistoryId(), false, record)
+                        .withChecks(true, false, List.of()),
                     responses::add));
     test.waitUntil(() -> !responses.isEmpty());
 

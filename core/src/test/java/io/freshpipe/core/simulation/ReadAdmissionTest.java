@@ -230,6 +230,8 @@ class ReadAdmissionTest {
         RecordBatch.NO_BATCH_ID,
         true,
         0,
-        List.of());
+        List.of(),
+        List.of(),
+        false);
   }
 }

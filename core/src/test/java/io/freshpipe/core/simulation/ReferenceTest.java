@@ -18,7 +18,6 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.protocol.catalog.StreamSchema;
-import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.protocol.message.StreamFingerprint;
@@ -254,17 +253,8 @@ class ReferenceTest {
     StreamFingerprint fingerprint =
         StreamFingerprint.of(stream.withReference(null), stream.fields().size());
     Request.Write write =
-        new Request.Write(
-            1,
-            0,
-            table.metadataVersion(),
-            nodes.getHistoryId(),
-            false,
-            new byte[0],
-            false,
-            false,
-            List.of(fingerprint),
-            NodeAddress.NO_NODE);
+        new Request.Write(1, 0, table.metadataVersion(), nodes.getHistoryId(), false, new byte[0])
+            .withChecks(false, false, List.of(fingerprint));
 
     assertThat(nodes.sendRequest(1, write).toString())
         .contains("INVALID_REQUEST", "a Java client of 0.5.0");

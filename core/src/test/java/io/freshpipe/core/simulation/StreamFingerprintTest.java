@@ -45,16 +45,9 @@ class StreamFingerprintTest {
       rebuilt.applyPipeline(1, STREAM.replace(original, replacement));
       Request write =
           new Request.Write(
-              1,
-              0,
-              1,
-              rebuilt.getHistoryId(),
-              false,
-              event.getRecords().getFirst().bytes(),
-              false,
-              false,
-              List.of(event.getFingerprint()),
-              0);
+                  1, 0, 1, rebuilt.getHistoryId(), false, event.getRecords().getFirst().bytes())
+              .withChecks(false, false, List.of(event.getFingerprint()))
+              .withTarget(1, 0);
 
       assertThat(rebuilt.sendRequest(1, write))
           .isInstanceOfSatisfying(

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.FieldAccess;
 import io.freshpipe.protocol.Utf8Strings;
-import io.freshpipe.protocol.record.FieldValues;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -47,7 +47,7 @@ public record KeyExpression(String sql, List<Step> steps) {
   }
 
   /** Returns the key of {@code event}, or null. */
-  public byte @Nullable [] evaluate(FieldValues event) {
+  public byte @Nullable [] evaluate(FieldAccess event) {
     byte[] @Nullable [] stack = new byte[steps.size()][];
     int size = 0;
     for (Step step : steps) {
@@ -89,7 +89,7 @@ public record KeyExpression(String sql, List<Step> steps) {
                     input.readString())));
   }
 
-  private static byte @Nullable [] readField(Step step, FieldValues event) {
+  private static byte @Nullable [] readField(Step step, FieldAccess event) {
     int index = (int) step.index();
     if (event.isNull(index)) {
       return null;

@@ -1,8 +1,5 @@
 package io.freshpipe.protocol.catalog;
 
-import io.freshpipe.protocol.record.RecordKind;
-import io.freshpipe.protocol.record.RecordTimes;
-
 /**
  * Which of a stream's records keep the order of a release before 0.3.0. Retention has deleted
  * expired records by that order, and on each replica at another time, so no other order gives equal
@@ -14,14 +11,6 @@ import io.freshpipe.protocol.record.RecordTimes;
  */
 public record LegacyOrder(long horizon, long secondLevelTime) {
   public static final LegacyOrder NONE = new LegacyOrder(0, 0);
-
-  /**
-   * Returns whether features fold a record. A correction stands for its row if that had expired.
-   */
-  public boolean isEvent(RecordKind kind, long eventTime) {
-    return kind == RecordKind.EVENT
-        || (kind == RecordKind.CORRECTION && RecordTimes.computeMinCopyTime(eventTime) < horizon);
-  }
 
   /** Returns whether a capped record is compared with backfill rows by {@code orderTime} alone. */
   public boolean ignoresEventTime(long orderTime) {

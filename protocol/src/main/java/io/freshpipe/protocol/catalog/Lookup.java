@@ -2,7 +2,7 @@ package io.freshpipe.protocol.catalog;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
-import io.freshpipe.protocol.record.FieldValues;
+import io.freshpipe.protocol.FieldAccess;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -53,11 +53,11 @@ public record Lookup(
   }
 
   /** Returns whether a live {@code record} of the stream has skipped this lookup. */
-  public boolean isMissingFrom(FieldValues record) {
+  public boolean isMissingFrom(FieldAccess record) {
     return !isRemoved && record.isNull(failureFieldIndex);
   }
 
-  public boolean hasFailedIn(FieldValues record) {
+  public boolean hasFailedIn(FieldAccess record) {
     return !record.isNull(failureFieldIndex) && record.getBoolean(failureFieldIndex);
   }
 

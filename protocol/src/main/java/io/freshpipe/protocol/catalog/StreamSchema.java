@@ -1,6 +1,5 @@
 package io.freshpipe.protocol.catalog;
 
-import io.freshpipe.protocol.record.RecordCursor;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -271,17 +270,6 @@ public record StreamSchema(
 
   public boolean isLookedUp(int fieldIndex) {
     return findLookup(fieldIndex) != null;
-  }
-
-  /** Returns a lookup that a live {@code record} has skipped, or null. */
-  public @Nullable Lookup findMissingLookup(RecordCursor record) {
-    for (Lookup lookup : getLookups()) {
-      // The record of an invalid event has no entity and no fields.
-      if (record.getEntityId() != 0 && lookup.isMissingFrom(record)) {
-        return lookup;
-      }
-    }
-    return null;
   }
 
   public boolean isTable() {

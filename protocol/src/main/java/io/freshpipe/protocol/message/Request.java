@@ -75,15 +75,7 @@ public sealed interface Request {
         long metadataVersion,
         HistoryId historyId,
         boolean backfill,
-        byte[] records,
-        boolean dropsFields,
-        boolean allowsDeferral,
-        List<StreamFingerprint> streams,
-        int targetNodeId,
-        int batchId,
-        boolean isDecision,
-        int minBacklogCount,
-        List<RecordOrigin> origins) {
+        byte[] records) {
       this(
           requestId,
           partition,
@@ -91,87 +83,16 @@ public sealed interface Request {
           historyId,
           backfill,
           records,
-          dropsFields,
-          allowsDeferral,
-          streams,
-          targetNodeId,
-          batchId,
-          isDecision,
-          minBacklogCount,
-          origins,
+          false,
+          false,
           List.of(),
-          false);
-    }
-
-    public Write(
-        long requestId,
-        int partition,
-        long metadataVersion,
-        HistoryId historyId,
-        boolean backfill,
-        byte[] records,
-        boolean dropsFields,
-        boolean allowsDeferral,
-        List<StreamFingerprint> streams,
-        int targetNodeId) {
-      this(
-          requestId,
-          partition,
-          metadataVersion,
-          historyId,
-          backfill,
-          records,
-          dropsFields,
-          allowsDeferral,
-          streams,
-          targetNodeId,
+          NodeAddress.NO_NODE,
           RecordBatch.NO_BATCH_ID,
           false,
           0,
-          List.of());
-    }
-
-    public Write(
-        long requestId,
-        int partition,
-        long metadataVersion,
-        HistoryId historyId,
-        boolean backfill,
-        byte[] records,
-        boolean dropsFields,
-        boolean allowsDeferral) {
-      this(
-          requestId,
-          partition,
-          metadataVersion,
-          historyId,
-          backfill,
-          records,
-          dropsFields,
-          allowsDeferral,
           List.of(),
-          NodeAddress.NO_NODE);
-    }
-
-    public Write(
-        long requestId,
-        int partition,
-        long metadataVersion,
-        HistoryId historyId,
-        boolean backfill,
-        byte[] records) {
-      this(requestId, partition, metadataVersion, historyId, backfill, records, false);
-    }
-
-    public Write(
-        long requestId,
-        int partition,
-        long metadataVersion,
-        HistoryId historyId,
-        boolean backfill,
-        byte[] records,
-        boolean dropsFields) {
-      this(requestId, partition, metadataVersion, historyId, backfill, records, dropsFields, false);
+          List.of(),
+          false);
     }
 
     public long getSendTime(int recordIndex) {
@@ -188,14 +109,27 @@ public sealed interface Request {
     }
 
     public Write withTarget(long newRequestId, int newTargetNodeId) {
-      return createCopy(newRequestId, records, newTargetNodeId);
+      return createCopy(
+          newRequestId, records, dropsFields, allowsDeferral, streams, newTargetNodeId);
     }
 
     public Write withRecords(byte[] newRecords) {
-      return createCopy(requestId, newRecords, targetNodeId);
+      return createCopy(requestId, newRecords, dropsFields, allowsDeferral, streams, targetNodeId);
     }
 
-    private Write createCopy(long newRequestId, byte[] newRecords, int newTargetNodeId) {
+    public Write withChecks(
+        boolean newDropsFields, boolean newAllowsDeferral, List<StreamFingerprint> newStreams) {
+      return createCopy(
+          requestId, records, newDropsFields, newAllowsDeferral, newStreams, targetNodeId);
+    }
+
+    private Write createCopy(
+        long newRequestId,
+        byte[] newRecords,
+        boolean newDropsFields,
+        boolean newAllowsDeferral,
+        List<StreamFingerprint> newStreams,
+        int newTargetNodeId) {
       return new Write(
           newRequestId,
           partition,
@@ -203,9 +137,9 @@ public sealed interface Request {
           historyId,
           backfill,
           newRecords,
-          dropsFields,
-          allowsDeferral,
-          streams,
+          newDropsFields,
+          newAllowsDeferral,
+          newStreams,
           newTargetNodeId,
           batchId,
           isDecision,
@@ -254,58 +188,6 @@ public sealed interface Request {
         byte[] key,
         long minOffset,
         boolean latest,
-        int waitMillis,
-        ReadArguments arguments,
-        @Nullable ReadEvent event,
-        int rank) {
-      this(
-          requestId,
-          partition,
-          view,
-          version,
-          key,
-          minOffset,
-          latest,
-          waitMillis,
-          arguments,
-          event,
-          rank,
-          NO_TIMEOUT);
-    }
-
-    public Read(
-        long requestId,
-        int partition,
-        String view,
-        int version,
-        byte[] key,
-        long minOffset,
-        boolean latest,
-        int waitMillis,
-        ReadArguments arguments,
-        @Nullable ReadEvent event) {
-      this(
-          requestId,
-          partition,
-          view,
-          version,
-          key,
-          minOffset,
-          latest,
-          waitMillis,
-          arguments,
-          event,
-          0);
-    }
-
-    public Read(
-        long requestId,
-        int partition,
-        String view,
-        int version,
-        byte[] key,
-        long minOffset,
-        boolean latest,
         int waitMillis) {
       this(
           requestId,
@@ -317,7 +199,9 @@ public sealed interface Request {
           latest,
           waitMillis,
           ReadArguments.NONE,
-          null);
+          null,
+          0,
+          NO_TIMEOUT);
     }
 
     /** Returns whether only a replica of the log can answer, at the position before the event. */
@@ -327,67 +211,40 @@ public sealed interface Request {
 
     /** Returns a read that waits for {@code offset} in place of the latest writes. */
     public Read toSessionRead(long offset) {
-      return new Read(
-          requestId,
-          partition,
-          view,
-          version,
-          key,
-          Math.max(minOffset, offset),
-          false,
-          waitMillis,
-          arguments,
-          event,
-          rank,
-          timeoutMillis);
+      return createCopy(Math.max(minOffset, offset), false, arguments, event, timeoutMillis);
     }
 
     public Read withEvent(ReadEvent newEvent) {
-      return new Read(
-          requestId,
-          partition,
-          view,
-          version,
-          key,
-          minOffset,
-          latest,
-          waitMillis,
-          arguments,
-          newEvent,
-          rank,
-          timeoutMillis);
+      return createCopy(minOffset, latest, arguments, newEvent, timeoutMillis);
     }
 
     public Read withTimeout(int newTimeoutMillis) {
-      return new Read(
-          requestId,
-          partition,
-          view,
-          version,
-          key,
-          minOffset,
-          latest,
-          waitMillis,
-          arguments,
-          event,
-          rank,
-          newTimeoutMillis);
+      return createCopy(minOffset, latest, arguments, event, newTimeoutMillis);
     }
 
     public Read withArguments(ReadArguments newArguments) {
+      return createCopy(minOffset, latest, newArguments, event, timeoutMillis);
+    }
+
+    private Read createCopy(
+        long newMinOffset,
+        boolean isLatest,
+        ReadArguments newArguments,
+        @Nullable ReadEvent newEvent,
+        int newTimeoutMillis) {
       return new Read(
           requestId,
           partition,
           view,
           version,
           key,
-          minOffset,
-          latest,
+          newMinOffset,
+          isLatest,
           waitMillis,
           newArguments,
-          event,
+          newEvent,
           rank,
-          timeoutMillis);
+          newTimeoutMillis);
     }
   }
 

@@ -149,39 +149,6 @@ public sealed interface Response {
     /** The bound of an answer whose age the node cannot prove: 50 years. */
     public static final long UNPROVEN_BOUND_NANOS = ClockSum.UNKNOWN_NANOS;
 
-    /** Creates an answer without a load. */
-    public Context(
-        long requestId,
-        long metadataVersion,
-        int viewId,
-        long offset,
-        long evaluatedAt,
-        long boundNanos,
-        Stage slowestStage,
-        @Nullable String limitingSource,
-        byte[] features,
-        long viewFingerprint,
-        ClockBaselines clockBaselines,
-        HistoryId historyId,
-        List<Object> group) {
-      this(
-          requestId,
-          metadataVersion,
-          viewId,
-          offset,
-          evaluatedAt,
-          boundNanos,
-          slowestStage,
-          limitingSource,
-          features,
-          viewFingerprint,
-          clockBaselines,
-          historyId,
-          group,
-          UNKNOWN_LOAD,
-          ColdRanks.NONE);
-    }
-
     /** Creates an answer without a fingerprint. */
     public Context(
         long requestId,
@@ -206,7 +173,9 @@ public sealed interface Response {
           ViewFingerprint.NONE,
           ClockBaselines.NONE,
           HistoryId.INITIAL,
-          List.of());
+          List.of(),
+          UNKNOWN_LOAD,
+          ColdRanks.NONE);
     }
 
     /**

@@ -1,10 +1,9 @@
 package io.freshpipe.protocol.record;
 
-/**
- * The current row of a cursor, by field index. A field beyond the row's last is null. A typed
- * getter is valid only for a non-null field of that type.
- */
-public interface FieldValues {
+import io.freshpipe.protocol.FieldAccess;
+
+/** The current row of a cursor: its fields, times and kind. */
+public interface FieldValues extends FieldAccess {
   /** Returns {@code event_time} for an event, and {@code evaluated_at} for a row of features. */
   long getTimeMillis();
 
@@ -50,19 +49,4 @@ public interface FieldValues {
   default boolean isRetryAlias() {
     return getKind().matchesOnlyItsTime();
   }
-
-  boolean isNull(int fieldIndex);
-
-  long getLong(int fieldIndex);
-
-  double getDouble(int fieldIndex);
-
-  boolean getBoolean(int fieldIndex);
-
-  /** Returns the array that holds a string field's UTF-8 bytes. */
-  byte[] getStringArray(int fieldIndex);
-
-  int getStringStart(int fieldIndex);
-
-  int getStringLength(int fieldIndex);
 }

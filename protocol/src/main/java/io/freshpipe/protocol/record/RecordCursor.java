@@ -2,8 +2,12 @@ package io.freshpipe.protocol.record;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.PartitionKeys;
+import io.freshpipe.protocol.catalog.Lookup;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Iterates over concatenated records. A record is one event's copy for one of its keys:
@@ -80,6 +84,21 @@ public final class RecordCursor implements StoredFields {
     logAppendTime = newLogAppendTime;
     orderCap = newOrderCap;
     next();
+  }
+
+  public boolean hasKeyIn(PartitionKeys keys) {
+    return keys.containsKey(entityId, getArray(), keyStart, keyLength);
+  }
+
+  /** Returns a lookup of {@code stream} that this live record has skipped, or null. */
+  public @Nullable Lookup findMissingLookup(StreamSchema stream) {
+    for (Lookup lookup : stream.getLookups()) {
+      // The record of an invalid event has no entity and no fields.
+      if (entityId != 0 && lookup.isMissingFrom(this)) {
+        return lookup;
+      }
+    }
+    return null;
   }
 
   /** Advances to the next record, and returns false if there is none. */

@@ -1,6 +1,7 @@
 package io.freshpipe.protocol.record;
 
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.catalog.LegacyOrder;
 
 /**
  * What a stored record stands for. Logs and segments store the ordinal in {@link #CODE_BITS} bits.
@@ -67,5 +68,13 @@ public enum RecordKind {
   /** Returns whether this is an alias that starts no resend window. */
   public boolean matchesOnlyItsTime() {
     return this == RETRY_ALIAS || this == CONFLICT_ALIAS;
+  }
+
+  /**
+   * Returns whether features fold a record. A correction stands for its row if that had expired.
+   */
+  public boolean isFolded(LegacyOrder order, long eventTime) {
+    return this == EVENT
+        || (this == CORRECTION && RecordTimes.computeMinCopyTime(eventTime) < order.horizon());
   }
 }

@@ -68,7 +68,8 @@ class WireCodecTest {
                 List.of(0L, 1_800_000_000_000L),
                 true),
             new Request.GetRouting(1, 4, new HistoryId(3, -9)),
-            new Request.Write(2, 3, 4, new HistoryId(3, -9), false, new byte[] {5}, true, true),
+            new Request.Write(2, 3, 4, new HistoryId(3, -9), false, new byte[] {5})
+                .withChecks(true, true, List.of()),
             new Request.Read(6, 7, "view", 8, new byte[] {9}, 10, true, 11),
             new Request.Read(
                 6,
@@ -80,7 +81,9 @@ class WireCodecTest {
                 true,
                 11,
                 new ReadArguments(List.of("m", 1L, 1.5), Map.of("flag", true), List.of("count")),
-                new ReadEvent(createRecord(), ReadEvent.Position.BEFORE_STORED_COPY)),
+                new ReadEvent(createRecord(), ReadEvent.Position.BEFORE_STORED_COPY),
+                0,
+                Request.Read.NO_TIMEOUT),
             new Request.Inspect(12, 13),
             new Request.CheckOffsets(14, new HistoryId(15, -16), Map.of(17, 18L)))
         .forEach(request -> checkCodec(request, WireCodec::writeRequest, WireCodec::readRequest));

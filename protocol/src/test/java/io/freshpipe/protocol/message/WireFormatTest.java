@@ -20,7 +20,19 @@ class WireFormatTest {
   @Test
   void rankIsOptionalFieldFiveOfARead() {
     assertEncoding(
-        new Request.Read(1, 2, "v", 3, new byte[] {4}, 5, true, 6, ReadArguments.NONE, null, 7),
+        new Request.Read(
+            1,
+            2,
+            "v",
+            3,
+            new byte[] {4},
+            5,
+            true,
+            6,
+            ReadArguments.NONE,
+            null,
+            7,
+            Request.Read.NO_TIMEOUT),
         "110301000000020176030104050106050107");
   }
 
@@ -76,7 +88,9 @@ class WireFormatTest {
             7,
             true,
             8,
-            List.of(new RecordOrigin(RecordKind.EVENT, false, 11, 12))),
+            List.of(new RecordOrigin(RecordKind.EVENT, false, 11, 12)),
+            List.of(),
+            false),
         "2202010204030900000000000000000105040106050107060007010809050100000b0c");
   }
 

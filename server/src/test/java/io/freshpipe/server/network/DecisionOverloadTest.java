@@ -89,7 +89,18 @@ class DecisionOverloadTest {
     int rank = id % Request.Read.RANK_COUNT;
     dispatcher.accept(
         new Request.Read(
-            id, 0, "view", 1, new byte[1], 0, false, 0, ReadArguments.NONE, event, rank),
+            id,
+            0,
+            "view",
+            1,
+            new byte[1],
+            0,
+            false,
+            0,
+            ReadArguments.NONE,
+            event,
+            rank,
+            Request.Read.NO_TIMEOUT),
         _ -> {});
     if (position == Position.BEFORE_NEXT_WRITE) {
       dispatcher.accept(

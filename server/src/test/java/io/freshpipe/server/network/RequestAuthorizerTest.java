@@ -10,6 +10,7 @@ import io.freshpipe.protocol.message.Request;
 import io.freshpipe.server.security.Principal;
 import io.freshpipe.server.security.RequestRate;
 import io.freshpipe.server.security.Role;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,7 +22,8 @@ class RequestAuthorizerTest {
   private static final Request POSITION =
       READ.withEvent(new ReadEvent(new byte[0], ReadEvent.Position.BEFORE_NEXT_WRITE));
   private static final Request WRITE =
-      new Request.Write(2, 0, 0, HistoryId.INITIAL, false, new byte[0], false, false);
+      new Request.Write(2, 0, 0, HistoryId.INITIAL, false, new byte[0])
+          .withChecks(false, false, List.of());
 
   private final RequestAuthorizer authorizer = new RequestAuthorizer(() -> Catalog.EMPTY);
 
