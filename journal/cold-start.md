@@ -34,12 +34,12 @@ With that design, [100 machines](paced-cluster.md) still had 33, 10 and 10% late
 `ScratchCluster` runs three `Node`s and a client on one thread of the node's process, with the real pipeline and random values. Their files are on the heap, their WAL discards its batches, and peers pass frames directly.
 The client uses real sockets, with the node's TLS. An exception there ends only the scratch cluster.
 
-On the set-up above, with `--decide`, 12 clients and the corrected reads, one run of each gave:
+Three nodes had six cores of a quiet machine, of which 35% were taken. A cold generator with 12 clients sent the nominal load with `--decide` for 40 s. The builds alternated, and both had the corrected reads and open connections.
 
-| | compilers in the first 12 s of load, cores | late of 43,000 | slowest acknowledgment, s | warm-up, s |
+| | late of 71,000 | the same after the first 2 s | slowest acknowledgment, s | warm-up, s |
 | --- | --- | --- | --- | --- |
-| reads only | 0.45 | 21,197 | 3.0 | 20 to 21 |
-| with the scratch cluster | 0.16 | 12,564 | 1.6 | 28 to 38 |
+| reads only | 7,118; 6,892; 5,934 | 3,535; 3,309; 2,369 | 2.2; 2.3; 1.9 | 40; 26; 26 |
+| with the scratch cluster | 1,774; 1,591; 1,849 | 0; 0; 0 | 0.9; 0.9; 1.0 | 40; 40; 41 |
 
 | option | why not |
 | --- | --- |

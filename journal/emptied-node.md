@@ -73,3 +73,10 @@ Next: pace recovery on a node that serves.
 | One byte is changed in 12 of each partition's 51 files on one node. | Scrubbing found 10 in 190 s, in which it reads less than one partition. All 10 were replaced. |
 
 No run copied all 100 GB, or waited for the 10-minute replacement delay.
+
+## With an object store
+
+Three nodes on four shared CPUs had 6 million events of history, a directory as their store, `local_history: 30s` and 0.4 of the nominal load. A node's history had taken 490 MB, and 165 MB remained after eviction.
+In one run, an emptied node was ready after 14.8 s, and lacked no offset after 18.4 s. It copied 150 MB of history and 188 MB of bases, so evicted history costs it almost nothing.
+
+On day 35 with `local_history: 2d`, a node has about 110 GB of history. At the 110 to 130 MB/s above, that takes 14 to 17 minutes, after the 10-minute replacement delay. This is an estimate; no run had that size.

@@ -31,6 +31,13 @@ On twelve machines with `--decide`, a node with 0.68 of its two cores stolen mad
 
 With the first four rules and the [pacing interval](pacing-interval.md), one run on 100 machines had 66 transfers for a slow link, disk or lookup, instead of 3,130. The two were not measured apart.
 
+## Returns
+
+A restarted node has run only a follower's code. Three nodes had `--decide` at the nominal load, with 35% of their CPUs taken. In six runs, 165 to 923 decisions were late in the 5 s in which its 20 leaderships returned at once, and none in the 5 s before.
+On twelve machines, nine leaderships reached one node together, a second before a promotion saturated it. Four of them were on their way from a partition's third choice to its first, and moved again 2 s later.
+
+So `LeadershipSlowStart` returns one leadership, and twice as many every 2 s. A leadership also no longer moves to its second choice just because it ranks higher.
+
 ## What failed
 
 The first version let a transfer to a more preferred voter ignore the capacity. A slow disk's leaderships were spread over both peers, and 2 s later half of them moved again, to the second in rank.

@@ -20,6 +20,17 @@ The only rule that answered was the one for a [saturated loop](leadership-under-
 
 In `StallingMachineTest`, a node with a quarter of its time leads nothing after 1 s, one with two stalls of 60 ms a second after 6 s, and one with longer stalls after the second or third. Three equally stalling nodes make no such transfer in two minutes.
 
+## On real processes
+
+Three nodes with TLS on six cores had the nominal load with `--decide`. For 30 s, one was stopped about once a second for 50 to 1,000 ms, mostly under 100. The builds alternated on a quiet machine.
+
+| | late of 54,000 | the same after the first 10 s | acknowledgment p99, ms |
+| --- | --- | --- | --- |
+| without the rule | 3,054; 2,408; 2,609 | 2,322; 1,719; 1,890 | 333; 295; 290 |
+| with it | 499; 510; 515 | 0; 0; 0 | 62; 59; 75 |
+
+On twelve machines that `--decide` overloaded, a node with 0.6 core stolen kept half of its leaderships for 40 s, since those followers had no spare capacity.
+
 ## Not built
 
 | option | why not |

@@ -28,6 +28,7 @@ final class HeartbeatLink {
   private static final long MAX_DISTANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
 
   final int peerId;
+  final LeadershipSlowStart returns = new LeadershipSlowStart();
   private final RoundTripMonitor roundTrips;
   boolean isDue;
   long lastUsedNanos;

@@ -123,9 +123,17 @@ public final class Heartbeats {
     return roundTrips.isOverloaded();
   }
 
+  /** Returns whether another leadership may return to its preferred leader {@code peerId} now. */
+  boolean allowsReturn(int peerId, long nowNanos) {
+    return getLink(peerId).returns.allowsReturn(capacity.getLoadPercent(), nowNanos);
+  }
+
   /** Records that a group of this shard begins a transfer. */
   void recordTransfer(int successorId, TransferReason reason, long nowNanos) {
     getLink(successorId).reserveLeadership(nowNanos);
+    if (reason == TransferReason.PREFERRED_LEADER) {
+      getLink(successorId).returns.recordReturn(nowNanos);
+    }
     if (reason == TransferReason.OVERLOAD) {
       capacity.recordShedding(nowNanos);
     }

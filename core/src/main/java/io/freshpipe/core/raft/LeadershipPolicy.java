@@ -32,22 +32,23 @@ final class LeadershipPolicy {
       int rank = target.getRank(follower.nodeId);
       // A move cannot end while the leaving voter leads.
       boolean isLeaving = !target.voters().contains(leaderId);
+      // The second choice would lead no better, and soon pass the leadership on.
       boolean isPreferred =
           rank < target.getRank(leaderId)
+              && (rank == 0
+                  || isLeaving
+                  || zones.getRank(follower.nodeId) < zones.getRank(leaderId))
               && leadership.allowsPreferredTransfer(nowNanos)
-              && (isLeaving || !isTooBusy(follower, host));
+              && (isLeaving
+                  || (!isTooBusy(follower, host)
+                      && host.getHeartbeats().allowsReturn(follower.nodeId, nowNanos)));
       TransferReason reason =
           findReason(host.getHeartbeats(), impairment, follower, isPreferred, nowNanos);
       if (reason == null) {
         continue;
       }
       // A node's own partitions need no spare capacity, and nor do those of its zone.
-      boolean isPlaced =
-          reason == TransferReason.PREFERRED_LEADER
-              && (rank == 0
-                  || isLeaving
-                  || zones.getRank(follower.nodeId) < zones.getRank(leaderId));
-      if (!isPlaced && !follower.hasSpareCapacity(nowNanos)) {
+      if (reason != TransferReason.PREFERRED_LEADER && !follower.hasSpareCapacity(nowNanos)) {
         if (reason.needsSpareCapacity()) {
           continue;
         }

@@ -29,10 +29,6 @@ public enum TransferReason {
 
   /** Returns whether a transfer to a node without spare capacity could do more harm than good. */
   boolean needsSpareCapacity() {
-    return this == FASTER_LINK
-        || this == OVERLOAD
-        || this == CPU_STALLS
-        || this == SLOW_LOOKUP
-        || this == PREFERRED_LEADER;
+    return this == FASTER_LINK || this == OVERLOAD || this == CPU_STALLS || this == SLOW_LOOKUP;
   }
 }

@@ -63,9 +63,45 @@ final class OverloadedLeaderTest {
       // The metadata group moves too, and none moves twice.
       assertThat(getTransferCounts(test, 1).get(TransferReason.OVERLOAD)).isBetween(20L, 21L);
 
-      setLoopLoads(test, 0.6, 0.6, 0.6);
+      setLoopLoads(test, 0.1, 0.1, 0.1);
       test.timeline.runFor(5 * SECOND);
       assertThat(countLeaderships(test, 1)).isEqualTo(20);
+    }
+  }
+
+  @Test
+  void leadershipsReturnFromBusyPeersInDoublingSteps() {
+    try (DirectedCluster test = new DirectedCluster(3, PARTITION_COUNT)) {
+      test.timeline.runFor(5 * SECOND);
+      setLoopLoads(test, 0.6, 0.6, 0.6);
+      test.cluster.findProcess(1).pause();
+      test.timeline.runFor(2 * SECOND);
+      test.cluster.findProcess(1).resume();
+      test.waitUntil(() -> countLeaderships(test, 1) > 0);
+
+      test.timeline.runFor(SECOND);
+      assertThat(countLeaderships(test, 1)).isBetween(1L, 2L);
+      test.timeline.runFor(4 * SECOND);
+      assertThat(countLeaderships(test, 1)).isBetween(3L, 8L);
+      test.timeline.runFor(6 * SECOND);
+      assertThat(countLeaderships(test, 1)).isEqualTo(20);
+    }
+  }
+
+  @Test
+  void leadershipDoesNotMoveFromItsThirdChoiceToItsSecond() {
+    try (DirectedCluster test = new DirectedCluster(3, PARTITION_COUNT)) {
+      test.timeline.runFor(5 * SECOND);
+      setLoopLoads(test, 0.1, 0.9, 0.1);
+      test.timeline.runFor(2 * SECOND);
+      test.cluster.getMachines().getFirst().killProcess();
+      test.timeline.runFor(SECOND);
+      assertThat(countLeaderships(test, 3)).isEqualTo(40);
+
+      setLoopLoads(test, 0, 0.1, 0.1);
+      test.timeline.runFor(10 * SECOND);
+
+      assertThat(countLeaderships(test, 3)).isEqualTo(40);
     }
   }
 
@@ -85,7 +121,10 @@ final class OverloadedLeaderTest {
 
   private static void setLoopLoads(DirectedCluster test, double... loads) {
     for (int i = 0; i < loads.length; i++) {
-      test.cluster.findProcess(i + 1).getClock().setLoopLoad(loads[i]);
+      SimulatedProcess process = test.cluster.findProcess(i + 1);
+      if (process != null) {
+        process.getClock().setLoopLoad(loads[i]);
+      }
     }
   }
 
