@@ -15,8 +15,8 @@ One fold may always run, and a further one only within the share.
 | Three replays of 300 events, capped at 10, 11 and 12 a second | They ran one after another. | All are `READY` within 34 s. |
 | 300 events before every window and 20 within, capped at 10 a second | 32 s at the cap | Under 5 s, since skipped records need no permit. |
 
-On real processes, three nodes had 12 partitions of the true day-35 size at 4% density, and heaps of 2,340 MiB. All three replays were capped at 550 times their live rates.
-In one run of 80 s on four shared CPUs, they reached 97, 99 and 102% of that, with one late decision of 28,967.
+On real processes, three nodes had 12 partitions of the true day-35 size at 4% density, and heaps of 2,340 MiB. All three replays were capped at 520 times their live rates.
+In one run of 80 s on four shared CPUs, their progress was 535, 544 and 564 times, with one late decision of 28,967.
 
 ## Options
 
