@@ -84,6 +84,10 @@ final class ColdReplicaTest {
   @Test
   void restartedNodeGetsReadsAndLeadershipsOnceItsBasesAreResident() {
     startCluster(1 << 30);
+    // Each client ranks the nodes at random.
+    while (readCards().getLast().results().getFirst().nodeId() != 1) {
+      client = test.connectClient();
+    }
     test.cluster.getMachines().getFirst().killProcess();
     test.timeline.runFor(2 * SECOND);
     // The node opens its bases, but can load them only once it has reached a leader.
@@ -112,11 +116,16 @@ final class ColdReplicaTest {
   void restartedNodeDoesNotLeadBeforeItsBusyRowsAreLoaded() {
     startCluster(1 << 30);
     test.cluster.getMachines().getFirst().killProcess();
-    for (int i = 0; i < 20; i++) {
+    // Rows join the live path without a fold if their partition has up to 512 new records.
+    List<String> cards =
+        IntStream.range(0, PARTITION_COUNT)
+            .mapToObj(partition -> DirectedCluster.findKey(partition, PARTITION_COUNT))
+            .toList();
+    for (int i = 0; i < 30; i++) {
       test.writeEvents(
           client,
           "payments",
-          IntStream.range(0, 300).mapToObj(card -> createEvent("c" + card % 60)).toList());
+          IntStream.range(0, 300).mapToObj(index -> createEvent(cards.get(index % cards.size()))).toList());
     }
     test.cluster.getMachines().getFirst().startProcess();
     SimulatedProcess restarted = test.cluster.findProcess(1);
@@ -192,9 +201,15 @@ final class ColdReplicaTest {
         "n".repeat(400));
   }
 
-  /** Reads a new card every 10 ms, and returns how many rows the nodes load from disk. */
+  /** Returns how many rows the nodes load from disk for {@link #readCards}. */
   private long countRowLoadsOfReads() {
     long startCount = countRowLoads();
+    readCards();
+    return countRowLoads() - startCount;
+  }
+
+  /** Reads a new card every 10 ms. */
+  private List<DecisionContext> readCards() {
     List<DecisionContext> decisions = new ArrayList<>();
     for (int card = 1; card <= READ_COUNT; card++) {
       List<KeyRead> reads = List.of(new KeyRead("card", "c" + card));
@@ -204,7 +219,7 @@ final class ColdReplicaTest {
     test.waitUntil(() -> decisions.size() == READ_COUNT);
     assertThat(decisions)
         .allMatch(decision -> decision.results().getFirst().status() == ReadStatus.FRESH);
-    return countRowLoads() - startCount;
+    return decisions;
   }
 
   private long countRowLoads() {
