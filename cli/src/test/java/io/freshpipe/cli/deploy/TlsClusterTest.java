@@ -124,6 +124,7 @@ class TlsClusterTest {
             new RecordOrigin(
                 RecordKind.ALIAS, false, event.getEventTime(), RecordTimes.NO_ORDER_CAP)),
         List.of(),
+        false,
         false);
   }
 

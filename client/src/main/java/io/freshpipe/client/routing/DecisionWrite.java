@@ -43,6 +43,7 @@ final class DecisionWrite implements RecordListener, KeyListener {
   private final EventEncoder encoder;
   private final boolean isRetry;
   private final int readCount;
+  private final boolean readsNamedVersion;
   private final List<EntityRead> positionReads = new ArrayList<>();
   private final List<EventRecord> readRecords = new ArrayList<>();
   private final Scheduler.Timer overdueTimer;
@@ -112,8 +113,9 @@ final class DecisionWrite implements RecordListener, KeyListener {
       EventEncoder encoder,
       EncodedEvent event,
       boolean isRetry,
-      int readCount) {
-    this.readCount = readCount;
+      List<KeyRead> reads) {
+    readCount = reads.size();
+    readsNamedVersion = reads.stream().anyMatch(read -> read.version() != Catalog.ACTIVE_VERSION);
     this.context = context;
     this.router = router;
     this.encoder = encoder;
@@ -316,6 +318,11 @@ final class DecisionWrite implements RecordListener, KeyListener {
           }
 
           @Override
+          public boolean readsNamedVersion() {
+            return readsNamedVersion;
+          }
+
+          @Override
           public boolean isShed() {
             return true;
           }
@@ -455,6 +462,11 @@ final class DecisionWrite implements RecordListener, KeyListener {
   @Override
   public @Nullable String findCatalogError() {
     return readValidator.get();
+  }
+
+  @Override
+  public boolean readsNamedVersion() {
+    return readsNamedVersion;
   }
 
   @Override

@@ -125,6 +125,7 @@ final class PartitionWriter {
     // All records are valid in this version's catalog.
     final long metadataVersion;
     final boolean dropsFields;
+    final boolean readsNamedVersion;
     final List<StreamFingerprint> streams;
     final List<RecordOrigin> origins = new ArrayList<>(0);
     final List<Long> sendTimes;
@@ -172,10 +173,12 @@ final class PartitionWriter {
       historyId = table.history().getCurrentId();
       boolean hasProvisionalRecord = false;
       boolean hasSendTime = false;
+      boolean hasNamedVersion = false;
       streams = new ArrayList<>(2);
       for (PendingRecord record : records) {
         hasProvisionalRecord |= record.isProvisional();
         hasSendTime |= record.getSendTime() != 0;
+        hasNamedVersion |= record.readsNamedVersion();
         StreamFingerprint fingerprint = record.getEvent().getFingerprint();
         if (!streams.contains(fingerprint)) {
           streams.add(fingerprint);
@@ -186,6 +189,7 @@ final class PartitionWriter {
         }
       }
       dropsFields = hasProvisionalRecord;
+      readsNamedVersion = hasNamedVersion;
       sendTimes =
           hasSendTime ? records.stream().map(PendingRecord::getSendTime).toList() : List.of();
     }
@@ -516,7 +520,8 @@ final class PartitionWriter {
                     minBacklogCount,
                     sentBatch.origins,
                     sentBatch.sendTimes,
-                    hasUrgentRecord()),
+                    hasUrgentRecord(),
+                    profile.isDecision() && !sentBatch.readsNamedVersion),
             handler);
   }
 

@@ -13,6 +13,11 @@ interface RecordListener {
     return null;
   }
 
+  /** Returns whether the drop of an inactive version can cause a {@link #findCatalogError}. */
+  default boolean readsNamedVersion() {
+    return false;
+  }
+
   /** Returns whether the caller already has a result, so that the records may wait. */
   default boolean isShed() {
     return false;

@@ -299,7 +299,7 @@ public final class RoutingCore {
             new AnswerBudget(answerBytes),
             event == null
                 ? null
-                : new DecisionWrite(context, decisionWrites, encoder, event, isRetry, reads.size()),
+                : new DecisionWrite(context, decisionWrites, encoder, event, isRetry, reads),
             reads,
             options,
             session == null ? defaultSession : session,

@@ -269,6 +269,10 @@ final class WriteOperation {
       return isComplete;
     }
 
+    boolean readsNamedVersion() {
+      return recordListener.readsNamedVersion();
+    }
+
     boolean isShed() {
       return recordListener.isShed();
     }

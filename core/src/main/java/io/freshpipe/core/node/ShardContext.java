@@ -12,11 +12,11 @@ import io.freshpipe.core.history.HistoryResources;
 import io.freshpipe.core.indexnode.ServingHost;
 import io.freshpipe.core.partition.BackfillScheduler;
 import io.freshpipe.core.partition.BacklogScheduler;
-import io.freshpipe.core.partition.CatalogCheck;
 import io.freshpipe.core.partition.IngestStatistics;
 import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.partition.ResourceLimits;
 import io.freshpipe.core.partition.TailUploader;
+import io.freshpipe.core.partition.ViewRemovals;
 import io.freshpipe.core.processor.ProjectionWorkers;
 import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.raft.ZoneLayout;
@@ -88,7 +88,7 @@ final class ShardContext implements PartitionHost, ServingHost {
   private final ProjectionWorkers projectionWorkers;
   private final AnswerComposers composers = new AnswerComposers();
   private volatile @Nullable ClusterMetadata metadata;
-  private long viewRemovalVersion;
+  private final ViewRemovals viewRemovals = new ViewRemovals();
   private final Map<Long, Long> nanosByRekeyedTime = new HashMap<>();
   private volatile PartitionSplit split = PartitionSplit.createInitial(0);
   private long readyPropagationDeadlineNanos;
@@ -260,8 +260,8 @@ final class ShardContext implements PartitionHost, ServingHost {
   }
 
   @Override
-  public long getViewRemovalVersion() {
-    return viewRemovalVersion;
+  public ViewRemovals getViewRemovals() {
+    return viewRemovals;
   }
 
   @Override
@@ -351,9 +351,8 @@ final class ShardContext implements PartitionHost, ServingHost {
         .flatMap(stream -> stream.keys().stream())
         .forEach(key -> nanosByRekeyedTime.computeIfAbsent(key.rekeyedTime(), _ -> getNowNanos()));
 
-    if (this.metadata == null || CatalogCheck.removesView(getCatalog(), metadata.catalog())) {
-      viewRemovalVersion = metadata.version();
-    }
+    viewRemovals.applyCatalog(
+        this.metadata == null ? null : getCatalog(), metadata.catalog(), metadata.version());
     this.metadata = metadata;
     split = metadata.getSplit();
     replication.applyMetadata(metadata);

@@ -1,9 +1,7 @@
 package io.freshpipe.core.partition;
 
-import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.RekeyProgress;
 import io.freshpipe.protocol.catalog.StreamSchema;
-import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.Request.Write;
 import io.freshpipe.protocol.message.StreamFingerprint;
 import io.freshpipe.protocol.record.RecordCursor;
@@ -66,17 +64,6 @@ public final class CatalogCheck {
     return progress != null
         && progress.phase() == RekeyProgress.Phase.OFFERING
         && fingerprint.hasWrittenKeyCount(stream, earlierCount);
-  }
-
-  /** Returns whether a view version of {@code previous} is gone, or is no longer active. */
-  public static boolean removesView(Catalog previous, Catalog current) {
-    for (ViewEntry view : previous.views()) {
-      ViewEntry currentView = current.findView(view.definition().id());
-      if (currentView == null || (view.active() && !currentView.active())) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /**

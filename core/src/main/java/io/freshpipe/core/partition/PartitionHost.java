@@ -39,8 +39,7 @@ public interface PartitionHost extends StageHost {
   /** Returns the cluster's feature level, or 0 without metadata. */
   int getFeatureLevel();
 
-  /** Returns a metadata version since which no view version was dropped or deactivated. */
-  long getViewRemovalVersion();
+  ViewRemovals getViewRemovals();
 
   LocalHistory getLocalHistory();
 

@@ -203,7 +203,8 @@ final class RecordStager {
             0,
             origins,
             List.of(),
-            false);
+            /* isUrgent= */ false,
+            /* readsOnlyActiveVersions= */ false);
     PendingWrite write = new PendingWrite(request, _ -> {}, host.getNowNanos());
     write.recordCount = origins.size();
     return write;

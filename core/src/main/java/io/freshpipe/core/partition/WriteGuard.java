@@ -68,8 +68,7 @@ final class WriteGuard {
       return false;
     }
     // The client stores a decision's event only if the catalog has the names in its reads.
-    if (write.request.isDecision()
-        && write.request.metadataVersion() < host.getViewRemovalVersion()) {
+    if (write.request.isDecision() && host.getViewRemovals().mayAffectReadsOf(write.request)) {
       failWrite(
           write,
           ErrorCode.STALE_CATALOG,

@@ -125,7 +125,9 @@ final class ColdReplicaTest {
       test.writeEvents(
           client,
           "payments",
-          IntStream.range(0, 300).mapToObj(index -> createEvent(cards.get(index % cards.size()))).toList());
+          IntStream.range(0, 300)
+              .mapToObj(index -> createEvent(cards.get(index % cards.size())))
+              .toList());
     }
     test.cluster.getMachines().getFirst().startProcess();
     SimulatedProcess restarted = test.cluster.findProcess(1);

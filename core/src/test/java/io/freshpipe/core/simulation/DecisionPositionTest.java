@@ -271,6 +271,32 @@ class DecisionPositionTest {
   }
 
   @Test
+  void decisionOnAVersionThatWasJustDroppedStoresNothing() {
+    applySecondVersion();
+    nodes.runCommand(1, new AdminCommand.Drop("card", 2));
+
+    DecisionContext decision = sendDecision(createPayment("a"), false, KeyRead.ofEvent("card", 2));
+
+    assertThat(decision.write().status()).isEqualTo(WriteStatus.REJECTED);
+  }
+
+  @Test
+  void promotionAndDropDelayNoDecisionOnTheActiveVersion() {
+    applySecondVersion();
+    sendDecision(createPayment("a"), false, CARD);
+    long usualMillis = sendDecision(createPayment("b"), false, CARD).waitedMillis();
+    nodes.runCommand(1, new AdminCommand.Promote("card", 2));
+    nodes.runCommand(1, new AdminCommand.Drop("card", 1));
+
+    DecisionContext decision = sendDecision(createPayment("c"), false, CARD);
+
+    assertThat(decision.results().getFirst().version()).isEqualTo(2);
+    assertThat(decision.results().getFirst().beforeWrite()).isTrue();
+    // A refused write is resent after 10 ms.
+    assertThat(decision.waitedMillis()).isLessThan(usualMillis + 8);
+  }
+
+  @Test
   void decisionOnARemainingViewKeepsItsPositionAfterADrop() {
     nodes.runCommand(1, new AdminCommand.DropView("combined"));
 
@@ -278,6 +304,12 @@ class DecisionPositionTest {
 
     assertThat(decision.write().status()).isEqualTo(WriteStatus.ACCEPTED);
     assertThat(decision.results().getFirst().beforeWrite()).isTrue();
+  }
+
+  private void applySecondVersion() {
+    nodes.applyPipeline(1, PIPELINE.replaceFirst("version: 1", "version: 2"));
+    nodes.waitUntilReady("card", 2);
+    client = nodes.connectClient();
   }
 
   private Map<String, Object> createPayment(String eventId) {

@@ -232,6 +232,7 @@ class ReadAdmissionTest {
         0,
         List.of(),
         List.of(),
+        false,
         false);
   }
 }

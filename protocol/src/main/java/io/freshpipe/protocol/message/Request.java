@@ -48,6 +48,7 @@ public sealed interface Request {
    *     backfill; otherwise empty
    * @param sendTimes empty, or for each record when its producer sent it to a topic, or 0 for now
    * @param isUrgent whether the producer can send nothing more until the acknowledgment
+   * @param readsOnlyActiveVersions whether none of the decisions names a version of a view
    */
   record Write(
       long requestId,
@@ -65,7 +66,8 @@ public sealed interface Request {
       int minBacklogCount,
       List<RecordOrigin> origins,
       List<Long> sendTimes,
-      boolean isUrgent)
+      boolean isUrgent,
+      boolean readsOnlyActiveVersions)
       implements Request {
     public static final long MAX_BACKLOG_WAIT_NANOS = 100_000_000;
 
@@ -92,6 +94,7 @@ public sealed interface Request {
           0,
           List.of(),
           List.of(),
+          false,
           false);
     }
 
@@ -146,7 +149,8 @@ public sealed interface Request {
           minBacklogCount,
           origins,
           sendTimes,
-          isUrgent);
+          isUrgent,
+          readsOnlyActiveVersions);
     }
   }
 

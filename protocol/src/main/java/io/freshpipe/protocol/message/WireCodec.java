@@ -81,6 +81,7 @@ public final class WireCodec {
   private static final int WRITE_ORIGINS_TAG = 9;
   private static final int WRITE_SEND_TIMES_TAG = 10;
   private static final int WRITE_URGENT_TAG = 11;
+  private static final int WRITE_ACTIVE_VERSIONS_TAG = 12;
   private static final int READ_EVENT_TAG = 4;
   private static final int READ_RANK_TAG = 5;
   private static final int READ_TIMEOUT_TAG = 6;
@@ -177,6 +178,9 @@ public final class WireCodec {
       }
       if (write.isUrgent()) {
         writer.writeField(WRITE_URGENT_TAG, () -> {});
+      }
+      if (write.readsOnlyActiveVersions()) {
+        writer.writeField(WRITE_ACTIVE_VERSIONS_TAG, () -> {});
       }
     } else if (request instanceof Request.ReportSource report) {
       writeHeader(REPORT_SOURCE, report.requestId(), writer);
@@ -297,7 +301,8 @@ public final class WireCodec {
               seekField.test(WRITE_SEND_TIMES_TAG)
                   ? reader.readList(reader::readVarLong)
                   : List.of(),
-              seekField.test(WRITE_URGENT_TAG));
+              seekField.test(WRITE_URGENT_TAG),
+              seekField.test(WRITE_ACTIVE_VERSIONS_TAG));
       case INSPECT -> new Request.Inspect(requestId, reader.readVarInt());
       case REPORT_SOURCE -> readSourceReport(requestId, reader, seekField);
       case LIST_REJECTED ->

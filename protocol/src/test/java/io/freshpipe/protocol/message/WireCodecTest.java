@@ -66,6 +66,7 @@ class WireCodecTest {
                     new RecordOrigin(RecordKind.EVENT, false, 11, 12),
                     new RecordOrigin(RecordKind.RETRY_ALIAS, true, 0, RecordTimes.NO_ORDER_CAP)),
                 List.of(0L, 1_800_000_000_000L),
+                true,
                 true),
             new Request.GetRouting(1, 4, new HistoryId(3, -9)),
             new Request.Write(2, 3, 4, new HistoryId(3, -9), false, new byte[] {5})

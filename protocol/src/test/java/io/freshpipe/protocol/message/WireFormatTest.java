@@ -90,6 +90,7 @@ class WireFormatTest {
             8,
             List.of(new RecordOrigin(RecordKind.EVENT, false, 11, 12)),
             List.of(),
+            false,
             false),
         "2202010204030900000000000000000105040106050107060007010809050100000b0c");
   }

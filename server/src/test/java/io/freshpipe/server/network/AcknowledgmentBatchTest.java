@@ -112,6 +112,7 @@ class AcknowledgmentBatchTest {
                 0,
                 List.of(),
                 List.of(),
+                false,
                 false))
         .forEach(
             request -> batch.accept(request, response -> answeredIds.add(response.requestId())));
