@@ -40,3 +40,8 @@ A test on SeaweedFS 4.18 found that it lists an object from before versioning as
 | The dashboard's lookup was a 403 behind nginx. | `Origin` was compared with the replaced `Host`. | The browser's `Sec-Fetch-Site: same-origin` suffices. Without it, the error names `Host`. |
 | A bzip2 or Avro file "had no header row". | Whatever was not recognized was CSV. | A table of magic numbers. |
 | `--decimal-mark comma` left a label as text. | Only the id, time and keys passed the import's parser. | A column's type is inferred under both marks, which also gives a warning without the option. |
+
+## Debezium's dates outside Avro
+
+They are still integers. Confluent's Protobuf converter writes no logical name for such a field, and neither has JSON without a schema, so nothing can tell a date from a count.
+A JSON Schema has the name as its `title`. But valid JSON needs no registry today: waiting for one would make its outage stop these topics, and using it only when it answers would store two forms of one value.
