@@ -11,6 +11,7 @@ import backup
 import bulk
 import bursts
 import faults
+import decision_overload
 import membership
 import objects
 import overload
@@ -29,7 +30,7 @@ DRILLS = {
     **bulk.DRILLS, **faults.DRILLS,
     **scale.DRILLS, **recovery.DRILLS, **membership.DRILLS, **resources.DRILLS, **overload.DRILLS, **sources.DRILLS,
     **upgrade.DRILLS, **backup.DRILLS, **topics.DRILLS, **bursts.DRILLS, **training.DRILLS, **objects.DRILLS,
-    **rekey.DRILLS,
+    **rekey.DRILLS, **decision_overload.DRILLS,
     **split.DRILLS,
 }
 

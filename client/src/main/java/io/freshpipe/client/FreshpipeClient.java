@@ -1,5 +1,6 @@
 package io.freshpipe.client;
 
+import io.freshpipe.client.routing.ClientWarmUp;
 import io.freshpipe.client.routing.RoutingConfig;
 import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.client.routing.SequenceQuorum;
@@ -38,17 +39,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +60,7 @@ import org.jspecify.annotations.Nullable;
 public final class FreshpipeClient implements AutoCloseable {
   private static final int BACKFILL_BUFFER_BYTES = 32 << 20;
   private static final Duration MAX_CLOSE_DELAY = Duration.ofSeconds(5);
+  private static final AtomicBoolean IS_COLD = new AtomicBoolean(true);
 
   private final @Nullable EventLoopGroup ownedGroup;
   private final NettyDriver driver;
@@ -71,6 +71,8 @@ public final class FreshpipeClient implements AutoCloseable {
   private final Duration connectTimeout;
   private final Map<SourceName, SourceTracker> trackersBySource = new ConcurrentHashMap<>();
   private final DecisionCalls decisionCalls;
+  private final WriteCalls liveCalls;
+  private final WriteCalls backfillCalls;
 
   private record SourceName(String stream, String source) {}
 
@@ -222,7 +224,9 @@ public final class FreshpipeClient implements AutoCloseable {
       return this;
     }
 
-    /** With false, {@link #connect} leaves each connection to its node's first request. */
+    /**
+     * With false, {@link #connect} neither opens all connections nor warms up the client's code.
+     */
     public Builder preconnect(boolean isEnabled) {
       preconnects = isEnabled;
       return this;
@@ -255,8 +259,7 @@ public final class FreshpipeClient implements AutoCloseable {
           throw new FreshpipeException(refusal);
         }
         if (preconnects) {
-          client.awaitResult(
-              client.driver.submit(future -> client.core.preconnect(() -> future.complete(true))));
+          client.prepareDecisions();
         }
         return client;
       } catch (RuntimeException e) {
@@ -300,6 +303,18 @@ public final class FreshpipeClient implements AutoCloseable {
     core.setBufferMonitor(liveBuffer::isHalfFull);
     core.setBufferSpace(liveBuffer);
     decisionCalls = new DecisionCalls(driver);
+    liveCalls = new WriteCalls(driver, liveBuffer, /* isLive= */ true);
+    backfillCalls = new WriteCalls(driver, backfillBuffer, /* isLive= */ false);
+  }
+
+  /** Opens the connections and, once in a process, runs the client's code meanwhile. */
+  private void prepareDecisions() {
+    CompletableFuture<Boolean> connections =
+        driver.submit(future -> core.preconnect(() -> future.complete(true)));
+    if (IS_COLD.getAndSet(false)) {
+      ClientWarmUp.runRounds();
+    }
+    awaitResult(connections);
   }
 
   public static Builder builder() {
@@ -330,9 +345,8 @@ public final class FreshpipeClient implements AutoCloseable {
   public CompletableFuture<List<WriteResult>> write(
       List<EncodedEvent> events, WriteOptions options) {
     List<EncodedEvent> copy = List.copyOf(events);
-    return submitWrite(
+    return liveCalls.submitWrite(
         copy,
-        liveBuffer,
         Math.min(maxBlockNanos, options.timeout().toNanos()),
         (callback, elapsedNanos) -> core.write(copy, options, elapsedNanos, callback));
   }
@@ -652,53 +666,10 @@ public final class FreshpipeClient implements AutoCloseable {
 
   CompletableFuture<List<WriteResult>> writeBackfill(List<EncodedEvent> events) {
     List<EncodedEvent> copy = List.copyOf(events);
-    return submitWrite(
+    return backfillCalls.submitWrite(
         copy,
-        backfillBuffer,
         Long.MAX_VALUE,
         (callback, elapsedNanos) -> core.writeBackfill(copy, WriteOptions.DEFAULT, callback));
-  }
-
-  private CompletableFuture<List<WriteResult>> submitWrite(
-      List<EncodedEvent> events,
-      WriteBuffer buffer,
-      long blockNanos,
-      ObjLongConsumer<Consumer<List<WriteResult>>> write) {
-    int byteCount = buffer.computeReservation(events);
-    if (!reserveBytes(events, buffer, byteCount, driver.isOnEventLoop() ? 0 : blockNanos)) {
-      return CompletableFuture.completedFuture(buffer.createFullResults(events));
-    }
-    long submittedNanos = System.nanoTime();
-    Runnable releaseBytes = () -> buffer.releaseBytes(byteCount);
-    Consumer<CompletableFuture<List<WriteResult>>> operation =
-        future ->
-            write.accept(
-                results -> {
-                  releaseBytes.run();
-                  future.complete(results);
-                },
-                System.nanoTime() - submittedNanos);
-    return buffer.equals(liveBuffer)
-        ? driver.submitLiveWrite(operation, releaseBytes)
-        : driver.submit(operation, releaseBytes);
-  }
-
-  /** Waits for space, and meanwhile asks the core to take it from stalled partitions. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The task fails only if the client is closed.
-  private boolean reserveBytes(
-      List<EncodedEvent> events, WriteBuffer buffer, int byteCount, long blockNanos) {
-    if (buffer.reserveBytes(byteCount, 0)) {
-      return true;
-    }
-    if (buffer.equals(liveBuffer)) {
-      Set<Integer> partitions =
-          events.stream()
-              .flatMap(event -> event.getRecords().stream())
-              .map(EncodedEvent.KeyRecord::partition)
-              .collect(Collectors.toSet());
-      driver.submit(future -> core.evictStalledRecords(partitions));
-    }
-    return buffer.reserveBytes(byteCount, blockNanos);
   }
 
   <T> T awaitResult(CompletableFuture<T> future) {

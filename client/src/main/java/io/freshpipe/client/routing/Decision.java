@@ -1,5 +1,7 @@
 package io.freshpipe.client.routing;
 
+import static io.freshpipe.client.routing.ReadResults.UNKNOWN_PARTITION;
+import static io.freshpipe.client.routing.ReadResults.createRefusal;
 import static io.freshpipe.client.routing.ReadResults.createSkippedResult;
 
 import io.freshpipe.client.DecisionContext;
@@ -31,8 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The reads of one decision. They are classified together, at the instant of delivery. */
 final class Decision {
-  static final int UNKNOWN_PARTITION = ReadResults.UNKNOWN_PARTITION;
-
   /** Up to this many reads, a search finds a key's previous read faster than a map. */
   private static final int MAX_SEARCHED_READS = 8;
 
@@ -106,10 +106,6 @@ final class Decision {
             .deliveryOrder()
             .beginCall(
                 write == null ? () -> Long.MAX_VALUE : write::findStallStart, advanceRequester);
-  }
-
-  static ReadResult createRefusal(KeyRead read, int partition, ReadCause cause, String error) {
-    return ReadResults.createRefusal(read, partition, cause, error);
   }
 
   void start() {

@@ -23,15 +23,15 @@ final class DecisionAdmission {
   /** A new limit is for a round trip of this share of the deadline. */
   private static final double INITIAL_SHARE = 0.4;
 
-  /** These two settle where 8% of the positions are slow. */
+  /** These two settle where an eighth of the positions are slow. */
   private static final double DECREASE = 0.35;
 
-  private static final double INCREASE = 0.03;
+  private static final double INCREASE = 0.05;
 
   /** After this time with no slow position, a limit rises faster, or ends. */
   private static final long CALM_NANOS = 300 * MILLISECOND;
 
-  private static final double CALM_INCREASE = 0.12;
+  private static final double CALM_INCREASE = 0.15;
 
   /** Nodes that share CPUs can be overloaded at a low load, which only their queues show. */
   private static final int LONG_QUEUE_COUNT = 16;
@@ -53,9 +53,16 @@ final class DecisionAdmission {
   /** A partition's record goes to a silent leader this often, since its probes find a new one. */
   private static final long TRIAL_INTERVAL_NANOS = 300 * MILLISECOND;
 
+  /** One of three leaders sheds at most a third. Beyond that, reads would displace decisions. */
+  private static final double MAX_LOCAL_SHED_SHARE = 0.36;
+
+  private static final int SHED_SAMPLE_COUNT = 128;
+
   private final ConnectionPool pool;
   private final Map<Integer, Long> nextTrialsByPartition = new HashMap<>();
   private final NodeTable<NodeLimit> limitsByNode = new NodeTable<>(nodeId -> new NodeLimit());
+
+  private double shedShare;
 
   private static final class NodeLimit {
     // The records of running decisions, and the unanswered positions of ended ones.
@@ -106,6 +113,19 @@ final class DecisionAdmission {
 
   DecisionAdmission(ConnectionPool pool) {
     this.pool = pool;
+  }
+
+  int getQueueLength(int nodeId) {
+    return getLimit(nodeId).getQueueLength();
+  }
+
+  void recordDecision(boolean isShed) {
+    shedShare += ((isShed ? 1 : 0) - shedShare) / SHED_SAMPLE_COUNT;
+  }
+
+  /** Returns whether most decisions are admitted. */
+  boolean isOverloadLocal() {
+    return shedShare < MAX_LOCAL_SHED_SHARE;
   }
 
   /** Returns whether a node gets no extra requests, and no events of shed decisions. */

@@ -282,18 +282,21 @@ final class DecisionWrite implements RecordListener, KeyListener {
       int partition = record.computePartition(context.routing().getPartitionCount());
       int nodeId = router.findLeaderId(partition);
       if (!context.admission().tryAdmitRecord(nodeId, partition, rank, now)) {
+        context.admission().recordDecision(/* isShed= */ true);
         return nodeId;
       }
     }
+    context.admission().recordDecision(/* isShed= */ false);
     return NodeAddress.NO_NODE;
   }
 
   /** Returns whether replicas with spare capacity can serve all keys of the event. */
   boolean hasSpareReplicas(ReplicaSelector selector, long now) {
     int partitionCount = context.routing().getPartitionCount();
-    return event.getRecords().stream()
-        .allMatch(
-            record -> selector.hasSpareMajority(record.computePartition(partitionCount), now));
+    return context.admission().isOverloadLocal()
+        && event.getRecords().stream()
+            .allMatch(
+                record -> selector.hasSpareMajority(record.computePartition(partitionCount), now));
   }
 
   private int[] findLeaderIds() {

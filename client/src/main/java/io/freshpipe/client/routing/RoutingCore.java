@@ -242,6 +242,11 @@ public final class RoutingCore {
         events, WriteOptions.DEFAULT, scheduler.getNow(), RecordListener.NONE, callback);
   }
 
+  /** Returns the requests that count toward a node's limit for decisions. */
+  int getQueueLength(int nodeId) {
+    return context.admission().getQueueLength(nodeId);
+  }
+
   AliasFilters getAliasFilters() {
     return aliasFilters;
   }
@@ -314,8 +319,8 @@ public final class RoutingCore {
         reads.stream()
             .map(
                 read ->
-                    Decision.createRefusal(
-                        read, Decision.UNKNOWN_PARTITION, ReadCause.UNAVAILABLE, error))
+                    ReadResults.createRefusal(
+                        read, ReadResults.UNKNOWN_PARTITION, ReadCause.UNAVAILABLE, error))
             .toList(),
         0,
         hasEvent

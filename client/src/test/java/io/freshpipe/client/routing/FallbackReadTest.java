@@ -55,6 +55,25 @@ class FallbackReadTest {
     assertThat(decision.write().status()).isEqualTo(WriteStatus.UNKNOWN);
   }
 
+  @Test
+  void positionThatStillAwaitsClocksDoesNotCountAsUnanswered() {
+    // The leader sheds the position. Node 2's answer needs a slow clock, and node 3's none.
+    cluster.getNode(1).delay = 20 * MILLISECOND;
+    cluster.getNode(3).machineId = cluster.getNode(2).machineId;
+    for (FakeCluster.Node node : cluster.nodes) {
+      node.beforeRead =
+          () -> {
+            cluster.shedsPositions = node.id == 1;
+            cluster.needsSecondClock = node.id == 2;
+          };
+    }
+
+    assertThat(decide().results().get(0).nodeId()).isEqualTo(3);
+    cluster.runFor(1000);
+
+    assertThat(cluster.nodes).allMatch(node -> cluster.core.getQueueLength(node.id) == 0);
+  }
+
   private DecisionContext decide() {
     EncodedEvent event =
         cluster
