@@ -27,4 +27,18 @@ A cheap `top_k` says nothing of fairness, so further runs switched `TopValues` o
 | The worker that loads a past row also sums its values. | 3, at a load average of 106 | 84 |
 
 A profile of the third run had 40% or more of two loops in those sums, each an uninterruptible step of tens of milliseconds. That led to the last change, whose run shows only the machine's load.
-**So fairness for a row that stays costly is not shown.** Next, repeat the last run on a quiet machine. If other keys are still late, evaluate costly rows on a worker.
+
+That build was then run on quiet CPUs, and two causes were left:
+
+- The budget's burst let one row hold the loop for 62 ms. It was also charged in CPU time, while a loop that shares its CPU is blocked for longer. Repeated evaluations now have a burst of 10 ms, in elapsed time.
+- Reads that arrived out of order kept a worker rebuilding the row, for a third of a core on each node. A load of a row over 4 MiB is now followed by a pause of about ten times its cost.
+
+| build, one run each | other keys' decisions timely, % | their median, ms | nodes' cores, of 4 |
+| --- | --- | --- | --- |
+| before | 56 | 52 | 3.66 |
+| both changes, with the pause from the load's elapsed time | 99.6 | 28 | 3.08 |
+| both changes, with the pause from the row's size (chosen: a stall does not lengthen it) | 98.8 | 23 | 2.82 |
+| the same with `TopValues` on | 100 | 3 | 2.13 |
+
+The two changes were not measured separately. The costly key itself is timely at 150 decisions a second, and for under 2% at 1,000, before and after.
+Other keys are now timely, but their median is six times the 4 ms beside a cheap view, because one evaluation cannot be interrupted. The next step is to evaluate costly rows on a worker.

@@ -39,6 +39,9 @@ final class LargeAnswerBudget {
 
   private static final long COSTLY_EVALUATION_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
 
+  /** A longer evaluation has met a stall, which is not the row's cost. */
+  private static final int MAX_WALL_PER_CPU_TIME = 4;
+
   /** How long a row counts as costly after such an evaluation. */
   private static final long COSTLY_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(60);
 
@@ -79,6 +82,10 @@ final class LargeAnswerBudget {
   // Small rows are charged here too, and wait only once they have used up the share by themselves.
   private final PermitBucket smallRowBucket = new PermitBucket(TimeUnit.MILLISECONDS.toNanos(250));
 
+  // Repeated evaluations of costly rows are charged here too. They would otherwise spend the other
+  // bucket's burst in one step, of over 60 ms.
+  private final PermitBucket repeatBucket = new PermitBucket(TimeUnit.MILLISECONDS.toNanos(10));
+
   private record RowId(int viewId, ByteBuffer rowKey) {}
 
   /**
@@ -104,7 +111,7 @@ final class LargeAnswerBudget {
       isMeasured = costlyEndNanos != null || remainingMeasuredCount > 0;
     }
 
-    boolean isRowCostly(long nowNanos) {
+    private boolean isRowCostly(long nowNanos) {
       CostlyRows costlyRows = costlyRowsByViewId.get(row.viewId());
       boolean isViewCostly = costlyRows != null && nowNanos < costlyRows.endNanos();
       if (!isKnownCostly(nowNanos) && !isViewCostly) {
@@ -114,6 +121,11 @@ final class LargeAnswerBudget {
       long minBytes = costlyRows == null || isKnownCostly(nowNanos) ? 0 : costlyRows.minRowBytes();
       return byteCount >= minBytes
           && (byteCount >= SMALL_ROW_BYTES || smallRowBucket.computeWaitNanos(nowNanos) > 0);
+    }
+
+    /** Returns whether the row must wait for a permit or for idle time. */
+    boolean mustWait(long nowNanos) {
+      return !allowsCostlyRows(nowNanos) && isRowCostly(nowNanos);
     }
 
     private boolean isKnownCostly(long nowNanos) {
@@ -141,14 +153,21 @@ final class LargeAnswerBudget {
       } else if (cpuNanos > COSTLY_EVALUATION_NANOS) {
         // Caching a row is often this slow, but rarely uses up the budget.
         ignoredSlowCount = hasPermit(nowNanos) ? ignoredSlowCount : 0;
+        // A loop that shares its CPU is blocked for longer than it computes.
+        long blockedNanos =
+            Math.clamp(nowNanos - startNanos, cpuNanos, MAX_WALL_PER_CPU_TIME * cpuNanos);
         if (remainingIdleNanos > 0) {
           remainingIdleNanos -= Math.max(cpuNanos, nowNanos - startNanos);
           if (startNanos < contendedEndNanos) {
             idlePauseEndNanos =
-                Math.max(idlePauseEndNanos, startNanos) + (long) (cpuNanos / CONTENDED_IDLE_SHARE);
+                Math.max(idlePauseEndNanos, startNanos)
+                    + (long) (blockedNanos / CONTENDED_IDLE_SHARE);
           }
         } else {
           bucket.charge((double) cpuNanos);
+          if (isKnownCostly(nowNanos)) {
+            repeatBucket.chargeAt((double) blockedNanos, nowNanos);
+          }
           if (rowBytes < SMALL_ROW_BYTES) {
             smallRowBucket.chargeAt((double) cpuNanos, nowNanos);
           }
@@ -192,11 +211,16 @@ final class LargeAnswerBudget {
     this.clock = clock;
     long nowNanos = clock.getMonotonicNanos();
     bucket.setRate(LOOP_SHARE * TimeUnit.SECONDS.toNanos(1), nowNanos);
+    repeatBucket.setRate(LOOP_SHARE * TimeUnit.SECONDS.toNanos(1), nowNanos);
     smallRowBucket.setRate(LOOP_SHARE * TimeUnit.SECONDS.toNanos(1), nowNanos);
   }
 
   boolean hasPermit(long nowNanos) {
     return bucket.computeWaitNanos(nowNanos) == 0;
+  }
+
+  boolean allowsCostlyRows(long nowNanos) {
+    return hasIdleTime() || (hasPermit(nowNanos) && repeatBucket.computeWaitNanos(nowNanos) == 0);
   }
 
   boolean hasIdleTime() {

@@ -47,10 +47,7 @@ final class ReadEvaluator {
   boolean tryDeferCostlyRead(QueuedRead read, long nowNanos) {
     LargeAnswerBudget budget = context.getLargeAnswerBudget();
     boolean isDeferred =
-        read.isCostly
-            && nowNanos < read.deadlineNanos
-            && !budget.hasIdleTime()
-            && !budget.hasPermit(nowNanos);
+        read.isCostly && nowNanos < read.deadlineNanos && !budget.allowsCostlyRows(nowNanos);
     if (isDeferred) {
       budget.addIdleListener(idleListener);
     }
@@ -126,7 +123,7 @@ final class ReadEvaluator {
     if (!hasPermit && read.isLarge) {
       return waitForBudget(read, nowNanos);
     }
-    if (!hasPermit && evaluation.isRowCostly(nowNanos) && !budget.hasIdleTime()) {
+    if (evaluation.mustWait(nowNanos)) {
       budget.addIdleListener(idleListener);
       read.isCostly = true;
       return waitForBudget(read, nowNanos);

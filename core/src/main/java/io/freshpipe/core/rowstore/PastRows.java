@@ -5,6 +5,7 @@ import io.freshpipe.core.feature.RowWorkspace;
 import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.runtime.TaskExecutor;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -25,6 +26,12 @@ import org.jspecify.annotations.Nullable;
 final class PastRows implements AutoCloseable {
   private static final long CHECKPOINT_EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  /** The load of a decoded row up to this size takes a few milliseconds, and needs no pause. */
+  private static final long MAX_UNPACED_ROW_BYTES = 4 << 20;
+
+  /** A load takes about a tenth of this, so one key gets that share of a worker. */
+  private static final long PAUSE_NANOS_PER_BYTE = 20;
+
   private final LayeredRows rows;
   private final RowLoader loader;
   private final RowStoreManager manager;
@@ -32,6 +39,8 @@ final class PastRows implements AutoCloseable {
   // In the order of their creation.
   private final Map<ByteBuffer, PastRow> checkpointsByKey = new LinkedHashMap<>();
   private final Map<ByteBuffer, Load> loadsByKey = new LinkedHashMap<>();
+
+  private final Map<ByteBuffer, Long> pauseEndNanosByKey = new HashMap<>();
 
   /** {@code loaded} has a decoded row, or a packed one in a checkpoint. */
   private record PastRow(long offset, LoadRowTask.Result loaded, long heapBytes, long usedNanos) {}
@@ -59,16 +68,22 @@ final class PastRows implements AutoCloseable {
     return Objects.requireNonNull(advanced.row().decoded());
   }
 
-  /** Runs {@code onLoaded} after a load of the key, unless that fails or too many are running. */
+  /**
+   * Runs {@code onLoaded} after a load of the key, unless that fails, too many are running, or the
+   * key's loads are paused.
+   */
   void requestLoad(byte[] key, long offset, Runnable onLoaded) {
     ByteBuffer mapKey = ByteBuffer.wrap(key);
-    if (!loadsByKey.containsKey(mapKey) && loadsByKey.size() == RowLoader.MAX_LOAD_COUNT) {
+    if (!loadsByKey.containsKey(mapKey)
+        && (loadsByKey.size() == RowLoader.MAX_LOAD_COUNT
+            || manager.getNowNanos() < pauseEndNanosByKey.getOrDefault(mapKey, Long.MIN_VALUE))) {
       return;
     }
     loadsByKey.computeIfAbsent(mapKey, _ -> startLoad(key, offset)).listeners().add(onLoaded);
   }
 
   void evictUnusedRows(long nowNanos) {
+    pauseEndNanosByKey.values().removeIf(endNanos -> endNanos <= nowNanos);
     evictRowsUsedBefore(rowsByKey, nowNanos - FreshnessBudget.NANOS);
     evictRowsUsedBefore(
         checkpointsByKey,
@@ -113,7 +128,20 @@ final class PastRows implements AutoCloseable {
         key,
         offset,
         createTask(key, previous, offset).requireTotals(),
-        loaded -> addLoadedRow(key, offset, loaded));
+        loaded -> {
+          pauseLoads(key, loaded);
+          addLoadedRow(key, offset, loaded);
+        });
+  }
+
+  /** Reads that arrive out of order could otherwise keep a worker rebuilding one costly row. */
+  private void pauseLoads(byte[] key, LoadRowTask.Result loaded) {
+    RowState decoded = loaded.row().decoded();
+    long rowBytes = decoded == null ? 0 : decoded.estimateHeapBytes();
+    if (rowBytes > MAX_UNPACED_ROW_BYTES) {
+      pauseEndNanosByKey.put(
+          ByteBuffer.wrap(key), manager.getNowNanos() + PAUSE_NANOS_PER_BYTE * rowBytes);
+    }
   }
 
   private boolean isCheckpointDue(byte[] key, @Nullable PastRow checkpoint, long minOffset) {

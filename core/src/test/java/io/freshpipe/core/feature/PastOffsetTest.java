@@ -13,6 +13,7 @@ import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FeatureFunction;
+import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import io.freshpipe.protocol.record.ValueTag;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -147,6 +148,31 @@ class PastOffsetTest {
       long heapBytes = view.rows.memory.getHeapBytes();
       assertThat(readFeatures(view, "busy", 12_000)).isEqualTo(expected);
       assertThat(view.rows.memory.getHeapBytes()).isEqualTo(heapBytes);
+    }
+  }
+
+  @Test
+  void loadsOfALargePastRowPause() {
+    Feature topAmounts =
+        new Feature("top_amounts", 1, FeatureFunction.TOP_K, "amount", null, HOUR, HOUR / 600, 3);
+    ViewProgram program = TestView.compileView(List.of(topAmounts), List.of());
+    try (TestView view = new TestView(new TestRows(program, 1 << 30, 1 << 30))) {
+      int recordCount = 150_000;
+      UpdateBatch batch = new UpdateBatch();
+      for (int i = 0; i < recordCount; i++) {
+        view.projectEvent(TestEvent.createLive("busy", NOW - i % 500 * (HOUR / 600), i), batch);
+        batch.endRecord(i + 1);
+      }
+      view.rows.applyUpdates(batch, NOW, recordCount);
+      readFeatures(view, "busy", recordCount);
+      readFeatures(view, "busy", recordCount - 1);
+
+      assertThat(view.rows.getStore().prepareRow("busy".getBytes(UTF_8), recordCount - 2, () -> {}))
+          .isFalse();
+      assertThat(view.rows.runTasks(WorkClass.ROW_LOAD)).isZero();
+
+      view.rows.runHousekeeping(FreshnessBudget.NANOS / 2);
+      assertThat(readFeatures(view, "busy", recordCount - 2)).isNotEmpty();
     }
   }
 

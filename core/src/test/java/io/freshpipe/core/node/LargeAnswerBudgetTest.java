@@ -140,10 +140,26 @@ class LargeAnswerBudgetTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"0", "2"})
+  void knownCostlyRowBlocksTheLoopBriefly(int descheduledMillis) {
+    while (tryEvaluateRow(1, "busy", MILLISECOND, 0)) {
+      assertThat(cpuNanos).isLessThan(1000 * MILLISECOND);
+    }
+    nowNanos += 1000 * MILLISECOND;
+    long startNanos = nowNanos;
+
+    while (tryEvaluateRow(1, "busy", MILLISECOND, descheduledMillis * MILLISECOND)) {
+      assertThat(nowNanos - startNanos).isLessThan(10 * MILLISECOND);
+    }
+
+    assertThat(nowNanos).isGreaterThan(startNanos);
+  }
+
   /** Returns false if a read of the row must wait. */
   private boolean tryEvaluateRow(int viewId, String key, long costNanos, long descheduledNanos) {
     LargeAnswerBudget.Evaluation evaluation = createEvaluation(viewId, key);
-    if (!budget.hasPermit(nowNanos) && evaluation.isRowCostly(nowNanos)) {
+    if (evaluation.mustWait(nowNanos)) {
       return false;
     }
     evaluateRow(evaluation, costNanos, descheduledNanos);
