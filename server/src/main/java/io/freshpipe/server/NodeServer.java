@@ -117,7 +117,8 @@ public final class NodeServer {
   /** Recovers the node from its data directory, and starts to serve. */
   public NodeServer(NodeConfig config) throws IOException {
     this.config = config;
-    FatalErrors.startThread("heap-sizer", FatalErrors::haltProcess, NodeServer::runHeapSizer);
+    HeapSizer heapSizer = new HeapSizer(Long.getLong("freshpipe.heap.min_soft_limit_bytes", 0));
+    FatalErrors.startThread("heap-sizer", FatalErrors::haltProcess, () -> runHeapSizer(heapSizer));
     NativeLibraries.loadLibraries();
     EventLoopGroup fileLoops = Sockets.createEventLoops("files", 1);
     directory =
@@ -226,6 +227,7 @@ public final class NodeServer {
         new WarmUp(
             this::sampleWarmUp,
             this::createLoopbackClient,
+            heapSizer::prepareForLoad,
             new ScratchWrites(
                 config.listenHost(), endpoint.formatHost(), security, clock, this::getCatalog));
     NodeGateway gateway =
@@ -449,9 +451,8 @@ public final class NodeServer {
     return new InetSocketAddress(config.listenHost(), port);
   }
 
-  private static void runHeapSizer() {
+  private static void runHeapSizer(HeapSizer sizer) {
     ThreadPriority.BATCH.applyToCurrentThread();
-    HeapSizer sizer = new HeapSizer(Long.getLong("freshpipe.heap.min_soft_limit_bytes", 0));
     while (true) {
       sizer.run();
       LockSupport.parkNanos(HEAP_SAMPLE_NANOS);

@@ -40,6 +40,7 @@ public final class HeapSizer implements Runnable {
   private final @Nullable HeapFile heapFile;
   private final long initialLimitBytes;
   private long limitBytes;
+  private volatile long minTouchedBytes;
 
   /** Starts with the larger of {@code minLimitBytes} and most of the initial heap size. */
   public HeapSizer(long minLimitBytes) {
@@ -58,6 +59,14 @@ public final class HeapSizer implements Runnable {
     return liveBytes * MIN_HEAP_PER_LIVE_BYTE <= limitBytes
         ? limitBytes
         : (long) (liveBytes * HEAP_PER_LIVE_BYTE);
+  }
+
+  /**
+   * Has the heap touched ahead of a load, whose first minute would otherwise pay for that. A loaded
+   * node's heap grows about as large as its bases. Any thread may call this.
+   */
+  public void prepareForLoad(long baseBytes) {
+    minTouchedBytes = Math.min(baseBytes, Runtime.getRuntime().maxMemory() / 4 * 3);
   }
 
   /** Sets the soft limit from what the latest collection left, and touches pages. It blocks. */
@@ -87,8 +96,11 @@ public final class HeapSizer implements Runnable {
   }
 
   /** Returns the size up to which the heap now has no untouched page. It may exceed the maximum. */
-  private static long touchNextPages(HeapFile heapFile) {
-    long byteCount = (long) (Runtime.getRuntime().totalMemory() * TOUCHED_PER_COMMITTED_BYTE);
+  private long touchNextPages(HeapFile heapFile) {
+    long byteCount =
+        Math.max(
+            minTouchedBytes,
+            (long) (Runtime.getRuntime().totalMemory() * TOUCHED_PER_COMMITTED_BYTE));
     try {
       heapFile.touchPages(Math.min(byteCount, Runtime.getRuntime().maxMemory()));
       return byteCount;

@@ -14,7 +14,6 @@ import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.server.network.ClientListener;
 import io.freshpipe.server.network.NodeLoop;
 import io.freshpipe.server.network.Sockets;
-import io.freshpipe.server.process.ThreadPriority;
 import io.freshpipe.server.security.NodeSecurity;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -55,7 +54,6 @@ final class ScratchCluster implements AutoCloseable {
 
   /** Starts the nodes, and returns a client that ends with them. */
   FreshpipeClient startNodes(Environment environment) throws IOException {
-    eventLoop.execute(ThreadPriority.BATCH::applyToCurrentThread);
     eventLoop.execute(() -> MDC.put(LOG_CONTEXT_KEY, "true"));
     String clusterId = "scratch-" + UUID.randomUUID();
     List<NodeInfo> infos = new ArrayList<>();

@@ -6,6 +6,7 @@ import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.core.node.WarmUpSample;
 import io.freshpipe.server.process.FatalErrors;
+import io.freshpipe.server.process.ThreadPriority;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,7 @@ public final class WarmUp {
 
   private final Function<Boolean, CompletableFuture<WarmUpSample>> sampler;
   private final Supplier<FreshpipeClient> clientFactory;
+  private final LongConsumer heapPreparer;
   private final ScratchWrites writes;
   private final RequestWindow reads = new RequestWindow();
   private @Nullable CompletableFuture<WarmUpSample> firstSample;
@@ -60,11 +63,14 @@ public final class WarmUp {
   /**
    * @param sampler takes whether the sample needs keys
    * @param clientFactory returns a client that reaches this node over a socket, and prefers it
+   * @param heapPreparer takes the size of the bases, and does not block
    */
   public WarmUp(
       Function<Boolean, CompletableFuture<WarmUpSample>> sampler,
       Supplier<FreshpipeClient> clientFactory,
+      LongConsumer heapPreparer,
       ScratchWrites writes) {
+    this.heapPreparer = heapPreparer;
     this.sampler = sampler;
     this.clientFactory = clientFactory;
     this.writes = writes;
@@ -81,11 +87,14 @@ public final class WarmUp {
   private void startIfNeeded(WarmUpSample sample) {
     isFinished = sample.baseBytes() < MIN_BASE_BYTES || sample.hasLiveWrites();
     if (!isFinished) {
+      heapPreparer.accept(sample.baseBytes());
       FatalErrors.startThread("warm-up", FatalErrors::haltProcess, this::runWarmUp);
     }
   }
 
   private void runWarmUp() {
+    // The threads of the load inherit it, so they take no precedence over the compilers.
+    ThreadPriority.LOW.applyToCurrentThread();
     long startNanos = System.nanoTime();
     try (FreshpipeClient client = clientFactory.get();
         writes) {

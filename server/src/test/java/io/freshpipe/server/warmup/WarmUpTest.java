@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,10 +27,12 @@ class WarmUpTest {
 
   private final BlockingQueue<CompletableFuture<WarmUpSample>> requests =
       new LinkedBlockingQueue<>();
+  private final AtomicLong preparedBytes = new AtomicLong();
   private final WarmUp warmUp =
       new WarmUp(
           _ -> requestSample(),
           this::createClient,
+          preparedBytes::set,
           new ScratchWrites(
               "127.0.0.1", "127.0.0.1", NodeSecurity.NONE, new SystemClock(), () -> Catalog.EMPTY));
 
@@ -43,6 +46,7 @@ class WarmUpTest {
     answerRequest(WarmUp.MIN_BASE_BYTES - missingBytes, true, hasLiveWrites);
 
     assertThat(reason.join()).isEmpty();
+    assertThat(preparedBytes).hasValue(0);
   }
 
   @ParameterizedTest
@@ -52,6 +56,7 @@ class WarmUpTest {
     var reason = warmUp.findUnreadyReason();
     answerRequest(WarmUp.MIN_BASE_BYTES, true, false);
     assertThat(reason.join()).isPresent();
+    assertThat(preparedBytes).hasValue(WarmUp.MIN_BASE_BYTES);
     answerRequest(WarmUp.MIN_BASE_BYTES, true, false);
     CompletableFuture<WarmUpSample> nextRound = requests.take();
     assertThat(warmUp.findUnreadyReason().join()).isPresent();
