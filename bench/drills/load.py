@@ -2,13 +2,14 @@
 
 import csv
 import json
+import statistics
 import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 from cluster import Cluster
-from harness import REPOSITORY_ROOT, Json, wait_until
+from harness import REPOSITORY_ROOT, Drill, Json, wait_until
 
 WARM_UP_SECONDS = 10
 LOAD_FIGURES = (
@@ -23,18 +24,17 @@ class Load:
     """`freshpipe bench` with a workload and its checker, beside the drill."""
 
     def __init__(
-        self, cluster: Cluster, duration_seconds: int, options: tuple[object, ...], workload: str, warm_up_seconds: int,
+        self, drill: Drill, url: str, duration_seconds: int, options: tuple[object, ...], workload: str, warm_up_seconds: int,
     ) -> None:
         self.duration_seconds = duration_seconds
-        self.warm_up_seconds = warm_up_seconds
-        self.drill = cluster.drill
+        self.drill = drill
         self.output_file = self.drill.directory / "bench.log"
         self.timeline_file = self.drill.directory / "timeline.csv"
         self.phase_starts: dict[str, float] = {}
         self.start = 0.0
         command = [
             self.drill.get_launcher(), "bench", "--workload", REPOSITORY_ROOT / "bench/workloads" / workload, "--json",
-            "--url", cluster.get_url(1), "--history-events", self.drill.history_event_count,
+            "--url", url, "--history-events", self.drill.history_event_count,
             "--warm-up", f"{warm_up_seconds}s", "--duration", f"{duration_seconds}s",
             "--timeline", self.timeline_file, *options]
         if self.drill.load_factor and "--load-factor" not in options:
@@ -42,14 +42,20 @@ class Load:
         with self.output_file.open("w") as output:
             self.process = subprocess.Popen(list(map(str, command)), stdout=output, stderr=output)
 
-    def wait_for_warm_up(self) -> None:
+    def wait_for_history(self) -> None:
         wait_until(
             lambda: "of warm-up" in self.output_file.read_text() or self.process.poll() is not None,
             "the history to load", 3600)
         if self.process.poll() is not None:
             raise RuntimeError(f"the load exited early: {self.output_file.read_text()}")
-        time.sleep(self.warm_up_seconds + 0.5)
+
+    def start_clock(self) -> None:
+        """Must be called when the warm-up ends."""
         self.start = time.monotonic()
+
+    def stop_process(self) -> None:
+        self.process.kill()
+        self.process.wait()
 
     def begin_phase(self, name: str) -> None:
         """Attributes the timeline from now on to the named phase."""
@@ -82,6 +88,8 @@ class Load:
                 "seconds": len(phase_rows) / 10,
                 "not_fresh_count": int(sum(row["not_fresh_count"] for row in phase_rows)),
                 "ack_max_ms": max((row["ack_max_ms"] for row in phase_rows), default=None),
+                # The median of each 100 ms's maximum, which is at least the median of all.
+                "typical_read_ms": statistics.median([row["read_max_ms"] for row in phase_rows if row["read_max_ms"]] or [0]),
             })
 
 
@@ -91,10 +99,11 @@ def run_load(
     warm_up_seconds: int = WARM_UP_SECONDS,
 ) -> Iterator[Load]:
     """Starts the load with options of `bench`, and yields after its warm-up."""
-    load = Load(cluster, duration_seconds, options, workload, warm_up_seconds)
+    load = Load(cluster.drill, cluster.get_url(1), duration_seconds, options, workload, warm_up_seconds)
     try:
-        load.wait_for_warm_up()
+        load.wait_for_history()
+        time.sleep(warm_up_seconds + 0.5)
+        load.start_clock()
         yield load
     finally:
-        load.process.kill()
-        load.process.wait()
+        load.stop_process()

@@ -16,6 +16,7 @@ import membership
 import objects
 import overload
 import recovery
+import regions
 import rekey
 import resources
 import scale
@@ -30,7 +31,7 @@ DRILLS = {
     **bulk.DRILLS, **faults.DRILLS,
     **scale.DRILLS, **recovery.DRILLS, **membership.DRILLS, **resources.DRILLS, **overload.DRILLS, **sources.DRILLS,
     **upgrade.DRILLS, **backup.DRILLS, **topics.DRILLS, **bursts.DRILLS, **training.DRILLS, **objects.DRILLS,
-    **rekey.DRILLS, **decision_overload.DRILLS,
+    **rekey.DRILLS, **regions.DRILLS, **decision_overload.DRILLS,
     **split.DRILLS,
 }
 
