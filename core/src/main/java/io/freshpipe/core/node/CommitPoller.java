@@ -15,7 +15,8 @@ import java.util.function.Consumer;
 /**
  * Releases {@code latest} reads after one round trip, by asking the other voters for their commit
  * and last indexes. Its messages wait for no flush and no disk. A read whose poll fails still gets
- * its proof instant, two or three flushes later. See journal/latest-reads.md.
+ * its proof instant, two or three flushes later. A poll also tells a follower of the commit that a
+ * {@code session} read needs. See journal/latest-reads.md.
  */
 final class CommitPoller {
   /** A poll that this many later ones have followed is slower than a proof. */

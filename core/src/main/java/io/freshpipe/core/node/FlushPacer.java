@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A flush writes one WAL batch, waits briefly for its sync, and then sends one frame to each
  * peer. A frame thus reports as durable the entries that it carries or answers, and a commit takes
- * one flush on the leader and one on a follower (journal/hundred-machines.md).
+ * one flush on the leader and one on a follower (journal/hundred-machines.md). Only a decision's
+ * entry may leave unsynced (journal/decision-chain.md).
  *
  * <p>A paced shard has three <i>regular</i> flushes in each interval, at the same cluster times as
  * its peers. Producers aim their frames at one of them, the <i>round</i>. The next flush answers
@@ -30,7 +31,7 @@ final class FlushPacer {
   /** A decision waits for two urgent flushes in turn, within its 100 ms. */
   static final long MAX_URGENT_INTERVAL_NANOS = 10 * MILLISECOND;
 
-  private static final int BACKLOG_PER_PERIOD = 6;
+  private static final int URGENT_FLUSHES_PER_INTERVAL = 6;
 
   private static final long MAX_UNPACED_INTERVAL_NANOS = 2 * MILLISECOND;
   private static final long URGENT_SYNC_WAIT_NANOS = 4 * MILLISECOND;
@@ -45,7 +46,8 @@ final class FlushPacer {
   private long frameIntervalNanos = MAX_FRAME_INTERVAL_NANOS;
   private long intervalNanos;
   private long clusterOffsetMillis;
-  private long backlogPeriodNanos;
+  private long loadIntervalNanos;
+  private long backlogNanos;
 
   // The regular flush for the work that waits.
   private long regularDeadlineNanos = NO_DEADLINE;
@@ -78,11 +80,19 @@ final class FlushPacer {
   }
 
   /**
+   * Takes the interval that the loop's load alone would give. A high record rate keeps the shard's
+   * own shorter, for the sake of the watermarks, but that is no reason for more urgent flushes.
+   */
+  void setLoadInterval(long loadIntervalNanos) {
+    this.loadIntervalNanos = loadIntervalNanos;
+  }
+
+  /**
    * Takes how late the loop's last tick was. Flushes overtake that backlog, so they would keep
    * their rate however little CPU time is left. Fewer of them cost a decision less than its wait.
    */
   void setBacklog(long backlogNanos) {
-    backlogPeriodNanos = Math.min(backlogNanos / BACKLOG_PER_PERIOD, 2 * MAX_URGENT_INTERVAL_NANOS);
+    this.backlogNanos = backlogNanos;
   }
 
   /** Returns the time between two regular flushes, or 0 if the shard is not paced. */
@@ -111,7 +121,7 @@ final class FlushPacer {
     hasUrgentWork = true;
   }
 
-  /** Asks for a flush within 2 ms whatever the interval, for an election or a waiting read. */
+  /** Asks for a flush within 2 ms whatever the interval, for an election or a large batch. */
   void requestUnpacedFlush() {
     hasUnpacedWork = true;
   }
@@ -181,11 +191,7 @@ final class FlushPacer {
   }
 
   void finishFlush(int frameCount) {
-    long periodNanos =
-        Math.max(
-            computeFrameIntervalNanos(frameCount),
-            Math.min(getRegularIntervalNanos() / 2, MAX_URGENT_INTERVAL_NANOS));
-    periodNanos = Math.max(periodNanos, backlogPeriodNanos);
+    long periodNanos = computePeriodNanos(frameCount);
     allowedNanos = flushStartNanos + periodNanos;
     if (isUrgent && periodNanos > 0) {
       // A follower that flushed with its leader would hold each entry for most of a period.
@@ -200,6 +206,16 @@ final class FlushPacer {
   /** Returns the least time from one round of {@code count} frames to the next. */
   long computeFrameIntervalNanos(int count) {
     return Math.min(MAX_URGENT_INTERVAL_NANOS, count * frameIntervalNanos);
+  }
+
+  /** Returns the time from the running flush to the next. A backlog counts as an interval. */
+  private long computePeriodNanos(int frameCount) {
+    long pacedNanos = isUrgent ? Math.max(intervalNanos, loadIntervalNanos) : intervalNanos;
+    long periodNanos =
+        Math.max(
+            Math.min(pacedNanos / URGENT_FLUSHES_PER_INTERVAL, MAX_URGENT_INTERVAL_NANOS),
+            Math.min(backlogNanos / URGENT_FLUSHES_PER_INTERVAL, 2 * MAX_URGENT_INTERVAL_NANOS));
+    return Math.max(periodNanos, computeFrameIntervalNanos(frameCount));
   }
 
   /** A decision's write waits no longer for a regular flush's sync than for an urgent one's. */

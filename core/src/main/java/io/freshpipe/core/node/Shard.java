@@ -275,12 +275,8 @@ public final class Shard {
               reply,
               replica -> {
                 replica.submitRead(read, reply);
-                if (read.latest()) {
+                if (read.latest() || read.minOffset() > replica.getLog().getMark().getOffset()) {
                   commitPoller.requestPoll(replica);
-                }
-                if (read.minOffset() > replica.getLog().getMark().getOffset()) {
-                  // A follower commits an entry when it has synced it.
-                  context.getReplication().requestUnpacedFlush();
                 }
               });
       case Request.Inspect inspect ->

@@ -52,6 +52,7 @@ final class ShardReplication implements RaftHost {
   private final Set<Integer> urgentPeerIds = new HashSet<>();
   private final FlushPacer pacer;
   private final PacingInterval pacingInterval = new PacingInterval();
+  private final PacingInterval loadInterval = new PacingInterval();
   private final LoopLoad loopLoad;
   private final DecisionMetrics metrics = new DecisionMetrics();
   // When each unanswered urgent frame arrived: those that no WAL batch has yet, and synced ones.
@@ -210,6 +211,9 @@ final class ShardReplication implements RaftHost {
     loopLoad.updateLoad(nowNanos);
     pacingInterval.updateInterval(loopLoad.getLoad(), rates, nowNanos);
     pacer.setInterval(pacingInterval.getNanos(), network.getClusterClock().getOffsetMillis());
+    loadInterval.updateInterval(
+        loopLoad.getLoad(), new PacingInterval.RecordRates(0, rates.nodeRate()), nowNanos);
+    pacer.setLoadInterval(loadInterval.getNanos());
     catchUpBudget.setFlushInterval(pacer.getRegularIntervalNanos());
     heartbeats.setPacing(pacer.getRegularIntervalNanos(), loopLoad.getLoad());
   }

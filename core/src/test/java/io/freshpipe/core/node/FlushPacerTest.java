@@ -114,6 +114,22 @@ class FlushPacerTest {
   }
 
   @Test
+  void onlyUrgentFlushesFollowTheLoadBeyondTheShardsInterval() {
+    pacer.setNodeCount(3);
+    pacer.setInterval(24 * MILLISECOND, 0);
+    pacer.setLoadInterval(96 * MILLISECOND);
+    assertThat(measureFlushInterval(2)).isEqualTo(8 * MILLISECOND);
+
+    for (int i = 0; i < 2; i++) {
+      pacer.requestUrgentFlush();
+      runFlush(2);
+    }
+    pacer.requestUrgentFlush();
+
+    assertThat(pacer.updateDeadline(true, nowNanos)).isEqualTo(nowNanos + 10 * MILLISECOND);
+  }
+
+  @Test
   void unpacedFlushStartsWithinTwoMilliseconds() {
     pacer.setInterval(96 * MILLISECOND, 0);
     runFlush(40);

@@ -57,6 +57,15 @@ final class FollowersCommitTest {
   }
 
   @Test
+  void waitingReadPollsAgainAfterTheOtherFollowersSync() {
+    getMachine(leaderId).setExtraDiskNanos(SECOND);
+    getMachine(secondId).setExtraDiskNanos(15 * MILLISECOND);
+    sendEntryAndCutLeadersLinks();
+
+    assertThat(readKey(firstId, false)).isInstanceOf(Response.Context.class);
+  }
+
+  @Test
   void followersDoNotCommitWhatOnlyOneHasSynced() {
     getMachine(leaderId).setExtraDiskNanos(SECOND);
     getMachine(secondId).setExtraDiskNanos(SECOND);

@@ -4,7 +4,10 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.runtime.WorkClass;
@@ -127,6 +130,27 @@ final class PacingTest {
           .as("latest: " + isLatest)
           .isLessThan(10 * MILLISECOND);
       test.timeline.runFor(7 * MILLISECOND);
+    }
+  }
+
+  @Test
+  void sessionReadAfterADecisionDoesNotWaitForABusyLeadersFlush() {
+    startCluster(3, 1);
+    setLoopLoads(1);
+    int followerId = findFollowerId();
+    test.timeline.runFor(3 * MAX_INTERVAL_NANOS);
+
+    for (int i = 0; i < 20; i++) {
+      List<DecisionContext> decisions = new ArrayList<>();
+      EncodedEvent payment = client.encodePayment(createPayment());
+      List<KeyRead> reads = List.of(KeyRead.ofEvent("card"));
+      client.runOnLoop(
+          () ->
+              client.getCore().decide(payment, false, reads, ReadOptions.DEFAULT, decisions::add));
+      test.waitUntil(() -> !decisions.isEmpty());
+
+      assertThat(measureReadNanos(followerId, /* isLatest= */ false)).isLessThan(10 * MILLISECOND);
+      test.timeline.runFor(23 * MILLISECOND);
     }
   }
 

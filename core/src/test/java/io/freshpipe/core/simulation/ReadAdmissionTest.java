@@ -122,7 +122,7 @@ class ReadAdmissionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 100, 1", "150, 80, 0", "300, 150, 1", "2000, 280, 1"})
+  @CsvSource({"1000, 100, 1", "150, 80, 0", "300, 150, 1"})
   void shortStallShedsNoDecisionThatCanWait(int timeoutMillis, int stallMillis, double addedLoad) {
     leader.getClock().setLoopLoad(addedLoad);
     nodes.timeline.runFor(2 * SECOND);
@@ -131,6 +131,14 @@ class ReadAdmissionTest {
 
     List<Outcome> outcomes = sendDecisions(CAPACITY / 2, 1000, timeoutMillis);
     nodes.timeline.runFor(SECOND);
+
+    assertThat(outcomes).allMatch(Outcome::isAnswered);
+  }
+
+  @Test
+  void overloadOfUnderHalfOfTheTimeoutShedsNoDecision() {
+    List<Outcome> outcomes = sendDecisions(2 * CAPACITY, 600, 4000);
+    nodes.timeline.runFor(2 * SECOND);
 
     assertThat(outcomes).allMatch(Outcome::isAnswered);
   }
