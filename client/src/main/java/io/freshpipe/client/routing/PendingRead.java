@@ -11,23 +11,15 @@ import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.Session;
-import io.freshpipe.protocol.Partitioner;
-import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.ErrorCode;
-import io.freshpipe.protocol.message.ReadArguments;
-import io.freshpipe.protocol.message.ReadEvent;
 import io.freshpipe.protocol.message.ReadEvent.Position;
-import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
-import io.freshpipe.protocol.message.ViewFingerprint;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +31,6 @@ final class PendingRead {
   static final long GRACE_PERIOD_NANOS = 100 * MILLISECOND;
   static final long OVERDUE_DELAY_NANOS = 15 * MILLISECOND;
 
-  private static final int MAX_SESSION_WAIT_MILLIS = 50;
-  private static final int MAX_LATEST_WAIT_MILLIS = 500;
   private static final int MAX_EXPIRED_ANSWER_COUNT = 3;
   static final long BUDGET_NANOS = Limits.STALENESS_BUDGET.toNanos();
 
@@ -53,9 +43,7 @@ final class PendingRead {
   private final KeyRead read;
   private final ReadOptions options;
   private final Runnable changeListener;
-  private final int rank;
-  private final int entityId;
-  private final byte[] key;
+  private final ReadTarget target;
   private final int sessionPartitionCount;
   private final Session session;
   private final Session.KeyFloor floor;
@@ -65,12 +53,9 @@ final class PendingRead {
   // The decision's previous read of the same key, whose offset this one must not be below.
   private final @Nullable PendingRead previousRead;
   private final AttemptSchedule attempts;
-  private final ReadFailures failures = new ReadFailures();
+  private final ReadFailures failures;
 
   private final BoundArguments initialArguments;
-  private BoundArguments arguments;
-  private int partitionCount;
-  private int partition;
   private @Nullable Answer bestAnswer;
   // A latest answer that the event's acknowledgment has made obsolete.
   private @Nullable Answer unacknowledgedAnswer;
@@ -108,24 +93,20 @@ final class PendingRead {
     this.context = context;
     this.selector = selector;
     this.read = read;
-    this.rank = rank;
-    this.arguments = arguments;
     initialArguments = arguments;
-    this.entityId = entityId;
     this.options = options;
     this.session = session;
     this.previousRead = previousRead;
     this.changeListener = changeListener;
     attempts = new AttemptSchedule(context, selector, this, read);
-    key = storedKey.getBytes(StandardCharsets.UTF_8);
-    partitionCount = context.routing().getTable().replicas().size();
-    partition = Partitioner.computePartition(entityId, key, partitionCount);
+    target = new ReadTarget(context, selector, read, options, entityId, storedKey, arguments, rank);
+    failures = target.getFailures();
     equalReads = context.deliveredAnswers().beginRead(read, arguments);
     OptionalLong knownOffset;
     synchronized (session) {
-      sessionPartitionCount = session.enterPartitionCount(partitionCount);
+      sessionPartitionCount = session.enterPartitionCount(target.getPartitionCount());
       floor = session.beginRead(entityId, storedKey);
-      knownOffset = session.getOffset(computePartition(sessionPartitionCount));
+      knownOffset = session.getOffset(target.computePartition(sessionPartitionCount));
     }
     sessionOffset = knownOffset.orElse(0);
     isLatest = options.consistency() == Consistency.LATEST || knownOffset.isEmpty();
@@ -134,6 +115,7 @@ final class PendingRead {
   /** Lets the nodes take the group and request fields from a record of the decision's event. */
   void setEventRecord(DecisionWrite.EventRecord record) {
     eventRecord = record;
+    target.setEventRecord(record);
   }
 
   void requireLatest() {
@@ -148,11 +130,11 @@ final class PendingRead {
           session.beginDecision(
               floor,
               record,
-              computePartition(session.enterPartitionCount(partitionCount)),
+              target.computePartition(session.enterPartitionCount(target.getPartitionCount())),
               isRetry,
               context.scheduler().getNow());
     }
-    positionRead = new PositionRead(context, selector, this, deadline, changeListener);
+    positionRead = new PositionRead(context, selector, this, target, deadline, changeListener);
     return positionRead;
   }
 
@@ -166,10 +148,6 @@ final class PendingRead {
     }
   }
 
-  void recordNullGroup(Response.Failure failure) {
-    failures.recordNullGroup(failure);
-  }
-
   /** Returns whether this read is of {@code storedKey}, which is of entity {@code otherId}. */
   boolean hasKey(int otherId, String storedKey) {
     return floor.hasKey(otherId, storedKey);
@@ -177,29 +155,18 @@ final class PendingRead {
 
   int getPartition() {
     followSplit();
-    return partition;
-  }
-
-  private int computePartition(int count) {
-    return count == partitionCount ? partition : Partitioner.computePartition(entityId, key, count);
+    return target.getPartition();
   }
 
   /** A key's offsets continue across a split, so its earlier answers stay valid. */
   private void followSplit() {
-    int tableCount = context.routing().getPartitionCount();
-    if (tableCount != partitionCount) {
-      partition = computePartition(tableCount);
-      partitionCount = tableCount;
+    if (target.tryFollowSplit()) {
       restartRound(context.scheduler().getNow());
     }
   }
 
   long getMaxStalenessNanos() {
     return options.maxStaleness().toNanos();
-  }
-
-  BoundArguments getArguments() {
-    return arguments;
   }
 
   long getTimeoutNanos() {
@@ -389,7 +356,7 @@ final class PendingRead {
       awaitingReadings = readings;
       readings.addUnansweredRead();
     }
-    BoundArguments sentArguments = arguments;
+    BoundArguments sentArguments = target.getArguments();
     ReadAttempt attempt =
         new ReadAttempt(
             context,
@@ -399,12 +366,13 @@ final class PendingRead {
             now,
             deadline,
             (id, isFallback) ->
-                createRequest(
+                target.createRequest(
                     id,
                     sentArguments.values(),
                     Position.CURRENT,
                     getMinOffset(),
                     deadline,
+                    isLatest,
                     isFallback),
             (answered, response) -> onResponse(answered, sentArguments, response));
     attempts.recordAttempt(attempt, now);
@@ -412,69 +380,9 @@ final class PendingRead {
       attempt.prepareReadings();
     }
     attempt.sendRequest();
-    if (!isLatest && !readings.hasResponsivePeer(partition, nodeId)) {
+    if (!isLatest && !readings.hasResponsivePeer(target.getPartition(), nodeId)) {
       attempt.sendFallback();
     }
-  }
-
-  /** Sends an attempt of the {@link PositionRead}. */
-  ReadAttempt sendPositionAttempt(
-      int nodeId,
-      Position position,
-      long minOffset,
-      long deadline,
-      BiConsumer<ReadAttempt, Response> handler) {
-    followSplit();
-    long now = context.scheduler().getNow();
-    BoundArguments sentArguments = arguments;
-    ClockReadings readings =
-        new ClockReadings(context, now, selector.getHedgeDelay(false), getMaxStalenessNanos());
-
-    ReadAttempt attempt =
-        new ReadAttempt(
-            context,
-            this,
-            nodeId,
-            readings,
-            now,
-            deadline,
-            (id, isFallback) ->
-                createRequest(id, sentArguments.values(), position, minOffset, deadline, false),
-            handler);
-    if (position == Position.BEFORE_STORED_COPY) {
-      attempt.prepareReadings();
-    }
-    attempt.sendRequest();
-    return attempt;
-  }
-
-  private Request.Read createRequest(
-      long requestId,
-      ReadArguments values,
-      Position position,
-      long minOffset,
-      long deadline,
-      boolean isFallback) {
-    boolean readsLatest = isLatest && position == Position.CURRENT;
-    long remainingNanos = Math.max(0, deadline - context.scheduler().getNow());
-    long maxWaitMillis = readsLatest ? MAX_LATEST_WAIT_MILLIS : MAX_SESSION_WAIT_MILLIS;
-    int waitMillis =
-        (int)
-            (Math.min(remainingNanos, isFallback ? BUDGET_NANOS : maxWaitMillis * MILLISECOND)
-                / MILLISECOND);
-    return new Request.Read(
-        requestId,
-        partition,
-        read.view(),
-        read.version(),
-        key,
-        minOffset,
-        readsLatest || isFallback,
-        waitMillis,
-        values,
-        eventRecord == null ? null : new ReadEvent(eventRecord.getBytes(), position),
-        rank,
-        (int) Math.min(Integer.MAX_VALUE, remainingNanos / MILLISECOND + 1));
   }
 
   /** Classifies the best answer at {@code now}, advances the session, and ends the read. */
@@ -485,21 +393,22 @@ final class PendingRead {
     if (failures.hasNullGroup()) {
       result = failures.createSkippedResult(read);
     } else if (refusal != null) {
-      result = ReadResults.createRefusal(read, partition, refusal.cause(), refusal.error());
+      result =
+          ReadResults.createRefusal(read, target.getPartition(), refusal.cause(), refusal.error());
     } else {
       result =
           bestAnswer == null
               ? createRefusal()
               : ReadResults.classifyAnswer(
-                  read, options, partition, bestAnswer, isBeforeWrite, now);
+                  read, options, target.getPartition(), bestAnswer, isBeforeWrite, now);
     }
     boolean hasFeatures = !failures.hasNullGroup() && result.status() != ReadStatus.REFUSED;
     if (hasFeatures) {
-      int count = session.enterPartitionCount(partitionCount);
+      int count = session.enterPartitionCount(target.getPartitionCount());
       if (count == sessionPartitionCount) {
-        floor.recordDelivery(computePartition(count), result.offset());
+        floor.recordDelivery(target.computePartition(count), result.offset());
       } else {
-        floor.recordDeliveryAfterSplit(computePartition(count), result.offset());
+        floor.recordDeliveryAfterSplit(target.computePartition(count), result.offset());
       }
     }
     if (hasFeatures && !isBeforeWrite && findPendingPosition() != null) {
@@ -639,58 +548,12 @@ final class PendingRead {
             failure.code() == ErrorCode.UNKNOWN_VIEW
                 && failure.metadataVersion() < context.routing().getTable().metadataVersion();
         if (failure.code() == ErrorCode.NULL_GROUP) {
-          recordNullGroup(failure);
+          failures.recordNullGroup(failure);
         }
         onFailure(nodeId, isOutdated ? ErrorCode.UNAVAILABLE : failure.code(), now);
       }
     }
     changeListener.run();
-  }
-
-  /** Returns null if the response is not an answer to this read in the client's catalog. */
-  @Nullable Answer verifyAnswer(
-      int nodeId,
-      BoundArguments sentArguments,
-      Response.Context response,
-      ReadAttempt attempt,
-      long now) {
-    if (!response.historyId().equals(context.routing().getTable().history().getCurrentId())) {
-      context.routing().requestRefresh(nodeId);
-      failures.recordError(nodeId, "its history id differs from the client's");
-      selector.recordFailure(nodeId, partition, now);
-      return null;
-    }
-    long sentAt = attempt.getSentAt();
-    long nodeBound =
-        response.boundNanos() < 0
-            ? Answer.MAX_BOUND_NANOS
-            : Math.min(response.boundNanos(), Answer.MAX_BOUND_NANOS);
-    long summedBound = nodeBound + attempt.getPeerElapsedNanos();
-    ViewEntry view = context.routing().getTable().catalog().findView(response.viewId());
-    if (view == null
-        || view.definition().entityId() != entityId
-        || !view.definition().name().equals(read.view())) {
-      failures.recordError(
-          nodeId, "view id " + response.viewId() + " does not match the client's catalog");
-      return null;
-    }
-    if (!matchesFingerprint(response, view)) {
-      failures.recordError(
-          nodeId,
-          "its view definition or partition count differs from the client's;"
-              + " create a new client after a cluster is rebuilt");
-      return null;
-    }
-    if (!sentArguments.matchesView(view.definition())) {
-      bindArgumentsAgain(nodeId, view.definition());
-      return null;
-    }
-    if (eventRecord != null
-        && eventRecord.mayLackFields(view.definition(), response.metadataVersion(), sentAt)) {
-      failures.recordError(nodeId, "its catalog is newer than the one that encoded the event");
-      return null;
-    }
-    return new Answer(nodeId, view.definition(), response, summedBound, sentAt, now);
   }
 
   private void onAnswer(
@@ -699,7 +562,7 @@ final class PendingRead {
       Response.Context response,
       ReadAttempt attempt,
       long now) {
-    Answer answer = verifyAnswer(nodeId, sentArguments, response, attempt, now);
+    Answer answer = target.verifyAnswer(nodeId, sentArguments, response, attempt, now);
     if (answer == null) {
       return;
     }
@@ -711,7 +574,10 @@ final class PendingRead {
     if (isLimitedByReplica) {
       // An ended read has no second clock. Otherwise a suspension must lower the rank too.
       selector.recordBound(
-          nodeId, partition, hasEnded ? nodeBound : Math.max(nodeBound, summedBound / 2), now);
+          nodeId,
+          target.getPartition(),
+          hasEnded ? nodeBound : Math.max(nodeBound, summedBound / 2),
+          now);
     }
     secondAnswerDeadline = 0;
     if (bestAnswer == null) {
@@ -740,24 +606,6 @@ final class PendingRead {
     }
   }
 
-  /** Prepares the next attempts for a version that was promoted with other request fields. */
-  private void bindArgumentsAgain(int nodeId, ViewDefinition view) {
-    try {
-      BoundArguments bound = new BoundArguments(view, read, options);
-      arguments = eventRecord == null ? bound : eventRecord.addUnstoredFields(bound, view);
-      failures.recordError(nodeId, "its version " + view.version() + " has other request fields");
-    } catch (IllegalArgumentException e) {
-      failures.recordError(nodeId, String.valueOf(e.getMessage()));
-      failures.recordCode(ErrorCode.INVALID_REQUEST);
-    }
-  }
-
-  private boolean matchesFingerprint(Response.Context response, ViewEntry view) {
-    return response.viewFingerprint() == ViewFingerprint.NONE
-        || response.viewFingerprint()
-            == context.routing().getFingerprint(view.definition(), partitionCount);
-  }
-
   private void recordFirstAnswer(ReadAttempt attempt, long now) {
     long sentAt = attempt.getSentAt();
     graceEndsAt = now + GRACE_PERIOD_NANOS + 2 * selector.getHedgeDelay(isLatest);
@@ -775,7 +623,7 @@ final class PendingRead {
   private void onFailure(int nodeId, ErrorCode code, long now) {
     attempts.setShed(code == ErrorCode.THROTTLED);
     if (failures.recordCode(code)) {
-      selector.recordFailure(nodeId, partition, now);
+      selector.recordFailure(nodeId, target.getPartition(), now);
     } else if (code == ErrorCode.UNKNOWN_VIEW || code == ErrorCode.VIEW_NOT_READY) {
       graceEndsAt = Math.min(graceEndsAt, now + GRACE_PERIOD_NANOS);
     }
@@ -803,7 +651,7 @@ final class PendingRead {
                 || (!isLatest
                     && isSent()
                     && other.sentAt() >= attempts.getFirstAttemptAt()
-                    && other.view().entityId() == entityId)
+                    && other.view().entityId() == target.getEntityId())
             : bestAnswer.context().offset() < getMinOffset()
                 && other.view().id() == bestAnswer.view().id();
     if (isUsable) {
@@ -819,7 +667,8 @@ final class PendingRead {
 
   private boolean hasFresherReplica(long boundNanos, long now) {
     return attempts.listUntriedReplicas().stream()
-        .anyMatch(nodeId -> selector.assessPenalty(nodeId, partition, now) < boundNanos / 2);
+        .anyMatch(
+            nodeId -> selector.assessPenalty(nodeId, target.getPartition(), now) < boundNanos / 2);
   }
 
   private boolean isViewReady() {
@@ -838,12 +687,13 @@ final class PendingRead {
   private ReadResult createRefusal() {
     String shedError = positionRead == null ? null : positionRead.findShedError();
     if (shedError != null) {
-      return ReadResults.createRefusal(read, partition, ReadCause.UNAVAILABLE, shedError);
+      return ReadResults.createRefusal(
+          read, target.getPartition(), ReadCause.UNAVAILABLE, shedError);
     }
     return failures.createRefusal(
         read,
-        partition,
-        context.routing().getReadReplicas(partition),
+        target.getPartition(),
+        context.routing().getReadReplicas(target.getPartition()),
         (isLatest ? "with consistency latest " : "at offset " + getMinOffset() + " or later ")
             + context.scheduler().describeExpiry(options.timeout()));
   }

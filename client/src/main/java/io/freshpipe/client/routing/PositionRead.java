@@ -21,6 +21,7 @@ final class PositionRead {
   private final CoreContext context;
   private final ReplicaSelector selector;
   private final PendingRead read;
+  private final ReadTarget target;
   private final long deadline;
   private final Runnable changeListener;
   private final Scheduler.Timer timer;
@@ -44,11 +45,13 @@ final class PositionRead {
       CoreContext context,
       ReplicaSelector selector,
       PendingRead read,
+      ReadTarget target,
       long deadline,
       Runnable changeListener) {
     this.context = context;
     this.selector = selector;
     this.read = read;
+    this.target = target;
     this.deadline = deadline;
     this.changeListener = changeListener;
     timer = context.scheduler().createTimer(this::sendNextAttempt);
@@ -251,14 +254,33 @@ final class PositionRead {
   }
 
   private void sendAttempt(int nodeId, Position position) {
-    BoundArguments arguments = read.getArguments();
-    pendingAttempts.add(
-        read.sendPositionAttempt(
+    long now = context.scheduler().getNow();
+    BoundArguments arguments = target.getArguments();
+    long minOffset = acknowledgedOffset;
+    ReadAttempt attempt =
+        new ReadAttempt(
+            context,
+            read,
             nodeId,
-            position,
-            acknowledgedOffset,
+            new ClockReadings(
+                context, now, selector.getHedgeDelay(false), read.getMaxStalenessNanos()),
+            now,
             deadline,
-            (attempt, response) -> onResponse(attempt, position, arguments, response)));
+            (id, isFallback) ->
+                target.createRequest(
+                    id,
+                    arguments.values(),
+                    position,
+                    minOffset,
+                    deadline,
+                    /* readsLatest= */ false,
+                    /* isFallback= */ false),
+            (answered, response) -> onResponse(answered, position, arguments, response));
+    pendingAttempts.add(attempt);
+    if (position == Position.BEFORE_STORED_COPY) {
+      attempt.prepareReadings();
+    }
+    attempt.sendRequest();
   }
 
   private void onResponse(
@@ -272,7 +294,7 @@ final class PositionRead {
     Answer newAnswer = null;
     if (response instanceof Response.Context received) {
       context.routing().observeVersion(nodeId, received.metadataVersion());
-      newAnswer = read.verifyAnswer(nodeId, arguments, received, attempt, now);
+      newAnswer = target.verifyAnswer(nodeId, arguments, received, attempt, now);
     }
     if (response instanceof Response.Failure failure) {
       context.routing().observeVersion(nodeId, failure.metadataVersion());
@@ -299,7 +321,7 @@ final class PositionRead {
         && error == ErrorCode.NULL_GROUP
         && position == Position.BEFORE_STORED_COPY) {
       // The retry's own fields may have a group.
-      read.recordNullGroup(failure);
+      target.getFailures().recordNullGroup(failure);
     }
     if (newAnswer != null && answer == null && acknowledgedOffset != NO_OFFSET) {
       selector
