@@ -164,7 +164,7 @@ public final class ChartCommand {
 
     @Override
     public Integer call() {
-      for (JsonNode node : fetchStatus().path("nodes")) {
+      for (JsonNode node : fetchNodes()) {
         if (!node.path("state").asString().equals("REMOVED")) {
           String podName =
               URI.create(node.path("http_url").asString()).getHost().split("\\.", 2)[0];
@@ -178,11 +178,15 @@ public final class ChartCommand {
       return ExitCode.OK;
     }
 
-    private JsonNode fetchStatus() {
+    private JsonNode fetchNodes() {
       List<String> errors = new ArrayList<>();
       for (String url : urls) {
         try (ApiClient api = new ApiClient(url, credentialOptions.readCredentials())) {
-          return api.callRoute("GET", "/v1/status");
+          JsonNode nodes = api.callRoute("GET", "/v1/status").path("nodes");
+          if (!nodes.isEmpty()) {
+            return nodes;
+          }
+          errors.add(url + " has no metadata yet");
         } catch (CommandException e) {
           errors.add(e.getMessage());
         }
