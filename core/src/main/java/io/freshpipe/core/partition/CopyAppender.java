@@ -36,7 +36,7 @@ final class CopyAppender {
     batchEraser = RecordEraser.forCollectedBatch(host.getCatalog());
     maskedAliases = new MaskedAliases(erasures, host.getPartitionCount());
     write.maxPlausibleTime = OrderCaps.findMaxPlausibleTime(write.getIds(), host.getClusterClock());
-    entry = new OpenEntry(log, host, orderCaps, true, write.getByteCount(), List.of(write));
+    entry = new OpenEntry(log, host, orderCaps, true, List.of(write));
     deduplicator =
         new Deduplicator(
             write,

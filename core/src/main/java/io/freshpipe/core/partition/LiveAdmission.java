@@ -57,6 +57,9 @@ final class LiveAdmission {
     if (write.request.isDecision()) {
       limits.getIdPacer().tryReserveIds(write.recordCount, host.getNowNanos());
       nextStage.accept(write);
+    } else if (waiting.isEmpty()
+        && limits.getIdPacer().tryReserveIds(write.recordCount, host.getNowNanos())) {
+      nextStage.accept(write);
     } else {
       write.virtualFinishCount = virtualCount + write.recordCount;
       waiting.addLast(write);

@@ -7,6 +7,7 @@ import io.freshpipe.core.restore.LogStart;
 import io.freshpipe.core.restore.RecordedStart;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.message.HistoryId;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -26,6 +27,10 @@ public final class LogStartTracker {
   // The inputs for which hasRecordedStart was last true, which spare each read five cache misses.
   private @Nullable LogStart matchedStart;
   private Map<Integer, RecordedStart> matchedRecordedStarts = Map.of();
+  // The same for isStartCurrent, and each write.
+  private @Nullable LogStart currentStart;
+  private @Nullable HistoryId currentHistoryId;
+  private Map<Integer, RecordedStart> currentRecordedStarts = Map.of();
 
   LogStartTracker(RaftGroup group, LocalHistory history, RandomGenerator random) {
     this.group = group;
@@ -51,11 +56,25 @@ public final class LogStartTracker {
 
   /** Returns why a leader may not append records yet, or null. */
   public @Nullable String findWriteBlockedReason() {
-    return history.allowsWrites()
-            && lastStart.historyId().equals(history.getId())
-            && lastStart.id() == getRecordedStart().id()
+    return history.allowsWrites() && isStartCurrent()
         ? null
         : "after a stop of all nodes, writes wait until a metadata leader has recorded the partition's start";
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isStartCurrent() {
+    if (currentStart != lastStart
+        || currentHistoryId != history.getId()
+        || currentRecordedStarts != history.getRecordedStarts()) {
+      if (!lastStart.historyId().equals(history.getId())
+          || lastStart.id() != getRecordedStart().id()) {
+        return false;
+      }
+      currentStart = lastStart;
+      currentHistoryId = history.getId();
+      currentRecordedStarts = history.getRecordedStarts();
+    }
+    return true;
   }
 
   /** Returns the last start at or before the entry {@code index}. */

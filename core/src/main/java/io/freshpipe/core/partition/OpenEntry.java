@@ -24,7 +24,7 @@ final class OpenEntry {
   private boolean isBackfill;
 
   private final List<PendingWrite> writes = new ArrayList<>();
-  private final ByteWriter records;
+  private final ByteWriter records = WriteBuffers.getForThread().takeEntryBuffer();
   private final RecordBatch.Options options = new RecordBatch.Options();
   private final Map<AliasHeader, AliasBuffer> aliasesByHeader = new TreeMap<>(AliasHeader.ORDER);
   private int recordCount;
@@ -39,7 +39,6 @@ final class OpenEntry {
       PartitionHost host,
       OrderCaps orderCaps,
       boolean isBackfill,
-      long expectedBytes,
       Collection<PendingWrite> candidates) {
     this.log = log;
     this.orderCaps = orderCaps;
@@ -58,7 +57,6 @@ final class OpenEntry {
     orderCaps.startEntry(log, logAppendTime);
     // Later heartbeats prove nothing until this entry commits.
     log.getGroup().applyHeartbeats(host.getNowNanos());
-    records = new ByteWriter((int) Math.min(expectedBytes, 1 << 16));
   }
 
   /**
@@ -143,6 +141,7 @@ final class OpenEntry {
   /** Appends the remaining records, and moves the writes to {@code commitQueue}. */
   void close(WriteDeque commitQueue) {
     appendToLog();
+    WriteBuffers.getForThread().releaseEntryBuffer(records);
     aliasesByHeader.values().forEach(aliases -> aliases.appendToLog(log, logAppendTime));
     // A duplicate's first copy is at or below the log's end, so a write waits for that to commit.
     for (PendingWrite write : writes) {

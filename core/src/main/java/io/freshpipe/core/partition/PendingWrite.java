@@ -2,7 +2,6 @@ package io.freshpipe.core.partition;
 
 import io.freshpipe.core.feature.RecordCostMeter;
 import io.freshpipe.core.runtime.DecisionMetrics.Wait;
-import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.Request.Write;
 import io.freshpipe.protocol.message.Response;
@@ -66,12 +65,14 @@ final class PendingWrite {
     cursor.reset(request.records(), 0, getByteCount());
   }
 
-  /** Hashes the valid records, and overwrites {@code cursor} and {@code buffer}. */
-  void hashIds(RecordCursor cursor, Catalog catalog, ByteWriter buffer) {
+  /** Hashes the valid records. */
+  void hashIds(Catalog catalog) {
+    WriteBuffers buffers = WriteBuffers.getForThread();
+    RecordCursor cursor = buffers.arrivalCursor;
     ids = new HashedIds(recordCount);
     resetCursor(cursor);
     for (int i = 0; cursor.next(); i++) {
-      ids.setRecord(i, cursor, catalog, buffer);
+      ids.setRecord(i, cursor, catalog, buffers.identity);
     }
   }
 

@@ -1,7 +1,6 @@
 package io.freshpipe.core.partition;
 
 import io.freshpipe.core.partition.Deduplicator.Result;
-import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordOrigin;
@@ -21,7 +20,6 @@ final class WriteAppender {
   private final PartitionHost host;
   private final WriteGuard guard;
   private final WriteDeque commitQueue;
-  private final RecordCursor cursor = new RecordCursor();
   private final OrderCaps orderCaps = new OrderCaps();
   private final RecordStager stager;
 
@@ -46,8 +44,7 @@ final class WriteAppender {
       new CopyAppender(log, host, orderCaps, write).appendCopies(commitQueue);
     } else {
       OpenEntry entry =
-          new OpenEntry(
-              log, host, orderCaps, write.request.backfill(), write.getByteCount(), List.of(write));
+          new OpenEntry(log, host, orderCaps, write.request.backfill(), List.of(write));
 
       addRecords(write, entry);
       entry.close(commitQueue);
@@ -77,8 +74,7 @@ final class WriteAppender {
    * Empties {@code writes}, and appends those that pass {@code isLookupComplete} in shared entries.
    */
   void appendLiveWrites(WriteDeque writes, Predicate<PendingWrite> isLookupComplete) {
-    OpenEntry entry =
-        new OpenEntry(log, host, orderCaps, false, writes.getByteCount(), writes.getWrites());
+    OpenEntry entry = new OpenEntry(log, host, orderCaps, false, writes.getWrites());
     RecentIds ids = log.getRecentIds();
     if (ids != null) {
       Deduplicator.prefetchIds(writes.getWrites(), ids);
@@ -104,14 +100,15 @@ final class WriteAppender {
    * filter, and only a record that was appended since then can make one a duplicate.
    */
   private void appendReleasedRecords(PendingWrite write) {
-    write.hashIds(cursor, host.getCatalog(), new ByteWriter());
-    OpenEntry entry = new OpenEntry(log, host, orderCaps, false, write.getByteCount(), List.of());
+    write.hashIds(host.getCatalog());
+    OpenEntry entry = new OpenEntry(log, host, orderCaps, false, List.of());
     Deduplicator deduplicator =
         new Deduplicator(
             write,
             Objects.requireNonNull(log.getRecentIds()),
             host.getCatalog(),
             entry.logAppendTime);
+    RecordCursor cursor = WriteBuffers.getForThread().appendCursor;
     write.resetCursor(cursor);
     for (RecordOrigin origin : write.request.origins()) {
       cursor.next();
@@ -144,6 +141,7 @@ final class WriteAppender {
         catalog.getErasures().lastId() == 0
             ? null
             : new ErasureFilter(log, host, deduplicator, entry);
+    RecordCursor cursor = WriteBuffers.getForThread().appendCursor;
     write.resetCursor(cursor);
     for (int i = 0; cursor.next(); i++) {
       deduplicator.selectNextRecord();

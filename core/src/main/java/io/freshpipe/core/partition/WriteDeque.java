@@ -7,10 +7,13 @@ import java.util.Collections;
 /** The writes that wait in one stage of a {@link WriteQueue}, in order, and their size. */
 final class WriteDeque {
   private final ArrayDeque<PendingWrite> writes = new ArrayDeque<>();
+  // Most deques are empty whenever they are checked, and this saves the check a cache miss.
+  private int writeCount;
   private long byteCount;
 
   void addLast(PendingWrite write) {
     writes.addLast(write);
+    writeCount++;
     byteCount += write.getByteCount();
   }
 
@@ -20,20 +23,22 @@ final class WriteDeque {
 
   PendingWrite removeFirst() {
     byteCount -= getFirst().getByteCount();
+    writeCount--;
     return writes.removeFirst();
   }
 
   void removeWrite(PendingWrite write) {
     writes.remove(write);
+    writeCount--;
     byteCount -= write.getByteCount();
   }
 
   boolean isEmpty() {
-    return writes.isEmpty();
+    return writeCount == 0;
   }
 
   int getWriteCount() {
-    return writes.size();
+    return writeCount;
   }
 
   long getByteCount() {

@@ -1,11 +1,9 @@
 package io.freshpipe.core.partition;
 
 import io.freshpipe.core.runtime.DecisionMetrics.Wait;
-import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request.Write;
 import io.freshpipe.protocol.message.Response;
-import io.freshpipe.protocol.record.RecordCursor;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +40,6 @@ final class WriteQueue {
   private final CommitQueue commits;
   // Every waiting write is in one of these, or has a lookup.
   private final List<WriteDeque> allWrites;
-  private final RecordCursor cursor = new RecordCursor();
-  private final ByteWriter hashBuffer = new ByteWriter();
   private final Runnable appendTask = this::appendStagedWrites;
   // Whether the staged writes have missed their flush, so that a tick must schedule another.
   private boolean isAppendDelayed;
@@ -157,13 +153,13 @@ final class WriteQueue {
 
   private void enqueueWrite(PendingWrite write) {
     // The validation has just loaded the records into the CPU's cache.
-    write.hashIds(cursor, host.getCatalog(), hashBuffer);
+    write.hashIds(host.getCatalog());
     if (write.request.backfill()) {
       backfill.getWaitingWrites().addLast(write);
     } else {
       liveAdmission.submitWrite(write);
     }
-    if (hasWaitingWrites()) {
+    if (write.request.backfill() || !liveAdmission.getWaitingWrites().isEmpty()) {
       log.requestTicks();
     }
   }
@@ -212,13 +208,15 @@ final class WriteQueue {
     if (writeCount >= MAX_WAITING_WRITES) {
       return "the partition has reached its limit of " + MAX_WAITING_WRITES + " uncommitted writes";
     }
+    if (write.getByteCount() <= MAX_UNCOMMITTED_BYTES / MAX_WAITING_WRITES) {
+      return null;
+    }
     long byteCount =
         guard.getUncommittedBytes()
             + validator.getWaitingWrites().getByteCount()
             + liveAdmission.getWaitingWrites().getByteCount()
             + stagedWrites.getByteCount();
-    return write.getByteCount() > MAX_UNCOMMITTED_BYTES / MAX_WAITING_WRITES
-            && byteCount > MAX_UNCOMMITTED_BYTES
+    return byteCount > MAX_UNCOMMITTED_BYTES
         ? "the partition has %d uncommitted bytes, above its limit of %d"
             .formatted(byteCount, MAX_UNCOMMITTED_BYTES)
         : null;

@@ -24,7 +24,6 @@ final class WriteValidator {
   private final PartitionHost host;
   private final WriteGuard guard;
   private final Consumer<PendingWrite> nextStage;
-  private final RecordCursor cursor = new RecordCursor();
   private final WriteDeque waiting = new WriteDeque();
   private final WriteDeque heldWrites = new WriteDeque();
   // The last term in which this node had all metadata that its voters had when they voted.
@@ -50,10 +49,9 @@ final class WriteValidator {
   boolean submitWrite(PendingWrite write) {
     Write request = write.request;
     try {
-      write.resetCursor(cursor);
       write.recordCount =
           RecordValidator.validateRecords(
-              cursor,
+              openRecords(write),
               host.getCatalog(),
               request.partition(),
               host.getPartitionCount(),
@@ -132,20 +130,18 @@ final class WriteValidator {
       return true;
     }
     long nowMillis = host.getClusterClock().getTimeMillis();
-    write.resetCursor(cursor);
     for (StreamFingerprint fingerprint : write.request.streams()) {
       StreamSchema stream = host.getCatalog().findStream(fingerprint.streamId());
       if (stream != null && stream.getExpiredRecords().containsRecord(Long.MIN_VALUE, nowMillis)) {
-        return RecordValidator.hasExpiredRecord(cursor, host.getCatalog(), nowMillis);
+        return RecordValidator.hasExpiredRecord(openRecords(write), host.getCatalog(), nowMillis);
       }
     }
     return false;
   }
 
   private boolean hasExpiredEvent(PendingWrite write) {
-    write.resetCursor(cursor);
     return RecordValidator.hasExpiredEvent(
-        cursor, host.getCatalog(), host.getClusterClock().getTimeMillis());
+        openRecords(write), host.getCatalog(), host.getClusterClock().getTimeMillis());
   }
 
   /** Passes on or refuses the writes whose hold has ended or timed out. */
@@ -205,6 +201,12 @@ final class WriteValidator {
         }
       }
     }
+  }
+
+  private static RecordCursor openRecords(PendingWrite write) {
+    RecordCursor cursor = WriteBuffers.getForThread().arrivalCursor;
+    write.resetCursor(cursor);
+    return cursor;
   }
 
   private boolean hasMetadataOfVoters() {

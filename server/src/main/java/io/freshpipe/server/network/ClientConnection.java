@@ -14,6 +14,7 @@ import io.freshpipe.protocol.message.UnknownRequestException;
 import io.freshpipe.protocol.message.WireCodec;
 import io.freshpipe.server.security.NodeSecurity;
 import io.freshpipe.server.security.Principal;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
@@ -32,6 +33,9 @@ import org.slf4j.LoggerFactory;
  * read them, the node does not read its requests.
  */
 final class ClientConnection extends FrameHandler {
+  private static final int SHARED_PAYLOAD_BYTES = 256 << 10;
+  private static final ThreadLocal<byte[]> SHARED_PAYLOADS =
+      ThreadLocal.withInitial(() -> new byte[SHARED_PAYLOAD_BYTES]);
   static final int MAX_OUTSTANDING_REQUESTS = 65_536;
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
   private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(1 << 20, 4 << 20);
@@ -138,7 +142,22 @@ final class ClientConnection extends FrameHandler {
 
   @Override
   void onFrame(byte[] payload) {
-    ByteReader reader = new ByteReader(payload);
+    readRequests(new ByteReader(payload));
+  }
+
+  /** Requests copy their bytes, so the connections of a loop can share one array. */
+  @Override
+  void readFrame(ByteBuf input, int payloadBytes) {
+    if (payloadBytes > SHARED_PAYLOAD_BYTES) {
+      super.readFrame(input, payloadBytes);
+    } else {
+      byte[] array = SHARED_PAYLOADS.get();
+      input.readBytes(array, 0, payloadBytes);
+      readRequests(new ByteReader(array, 0, payloadBytes));
+    }
+  }
+
+  private void readRequests(ByteReader reader) {
     if (principal == null) {
       answerHandshake(reader);
       return;

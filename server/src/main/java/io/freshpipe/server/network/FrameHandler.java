@@ -34,6 +34,13 @@ abstract class FrameHandler extends ByteToMessageDecoder {
 
   abstract void onFrame(byte[] payload);
 
+  /** Consumes a payload. A subclass can avoid the array that {@link #onFrame} needs. */
+  void readFrame(ByteBuf input, int payloadBytes) {
+    byte[] payload = new byte[payloadBytes];
+    input.readBytes(payload);
+    onFrame(payload);
+  }
+
   /** Reports the memory of the incomplete frame, which is 0 without one, and what it lacks. */
   void onReadComplete(int bufferBytes, long missingBytes) {}
 
@@ -86,9 +93,7 @@ abstract class FrameHandler extends ByteToMessageDecoder {
           "a frame of " + payloadBytes + " bytes exceeds the limit of " + getMaxFrameBytes());
     }
     if (input.readableBytes() - Integer.BYTES >= payloadBytes) {
-      byte[] payload = new byte[(int) payloadBytes];
-      input.skipBytes(Integer.BYTES).readBytes(payload);
-      onFrame(payload);
+      readFrame(input.skipBytes(Integer.BYTES), (int) payloadBytes);
     }
   }
 

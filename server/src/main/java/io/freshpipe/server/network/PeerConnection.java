@@ -2,13 +2,12 @@ package io.freshpipe.server.network;
 
 import io.freshpipe.core.transport.PeerIdentity;
 import io.freshpipe.protocol.MalformedDataException;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollSocketChannel;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +95,7 @@ final class PeerConnection extends FrameHandler {
       sendBuffer(
           allocateFrame(frame.length + Integer.BYTES)
               .writeBytes(frame)
-              .writeInt(computeChecksum(frame, frame.length)));
+              .writeInt(computeChecksum(frame)));
     }
   }
 
@@ -141,19 +140,29 @@ final class PeerConnection extends FrameHandler {
 
   @Override
   void onFrame(byte[] payload) {
+    PeerHello.Reply reply = PeerHello.Reply.decodeReply(payload);
+    if (!closeIfRefused(session.checkReply(reply))) {
+      identity = reply.identity();
+      established = true;
+      session.onEstablished(identity);
+    }
+  }
+
+  @Override
+  void readFrame(ByteBuf input, int payloadBytes) {
     if (!established) {
-      onReply(PeerHello.Reply.decodeReply(payload));
-    } else if (payload.length > 0) {
-      int frameBytes = payload.length - Integer.BYTES;
-      if (frameBytes < 0
-          || ByteBuffer.wrap(payload).getInt(frameBytes) != computeChecksum(payload, frameBytes)) {
+      super.readFrame(input, payloadBytes);
+    } else if (payloadBytes > 0) {
+      byte[] frame = new byte[Math.max(0, payloadBytes - Integer.BYTES)];
+      if (payloadBytes < Integer.BYTES
+          || input.readBytes(frame).readInt() != computeChecksum(frame)) {
         throw new MalformedDataException(
-            "a peer frame of " + payload.length + " bytes fails its checksum");
+            "a peer frame of " + payloadBytes + " bytes fails its checksum");
       }
       unansweredTicks = Math.max(unansweredTicks, 0);
       // This node may have received its first metadata since the hello.
       if (!closeIfRefused(session.findRefusal(identity))) {
-        session.deliverFrame(Arrays.copyOf(payload, frameBytes));
+        session.deliverFrame(frame);
       }
     }
   }
@@ -161,14 +170,6 @@ final class PeerConnection extends FrameHandler {
   @Override
   void onTlsFailure(SSLException failure) {
     session.reportFailure("TLS: " + failure.getMessage());
-  }
-
-  private void onReply(PeerHello.Reply reply) {
-    if (!closeIfRefused(session.checkReply(reply))) {
-      identity = reply.identity();
-      established = true;
-      session.onEstablished(identity);
-    }
   }
 
   private boolean closeIfRefused(@Nullable String refusalReason) {
@@ -179,9 +180,9 @@ final class PeerConnection extends FrameHandler {
     return refusalReason != null;
   }
 
-  private static int computeChecksum(byte[] bytes, int length) {
+  private static int computeChecksum(byte[] bytes) {
     CRC32C checksum = new CRC32C();
-    checksum.update(bytes, 0, length);
+    checksum.update(bytes);
     return (int) checksum.getValue();
   }
 }
