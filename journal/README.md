@@ -34,6 +34,7 @@ Each entry records one decision or measurement as it was made: the problem, the 
 - [Writes stalled after one crash](write-stall-after-crash.md)
 - [Zone outages](zone-outages.md)
 - [Regions](regions.md)
+- [Maintenance jobs](maintenance-jobs.md)
 - [An emptied node on day 35](emptied-node.md)
 - [Copying history to an emptied node](history-copy.md)
 - [Repair and scrubbing at 2 TB a node](repair-order.md)

@@ -251,9 +251,16 @@ public final class StatusCommand implements Runnable {
                       split.path("phase").asString(),
                       split.path("finished_count").asInt(),
                       partitionCount / 2,
-                      split.hasNonNull("wait_reason")
-                          ? ": " + split.path("wait_reason").asString()
-                          : "")));
+formatWaitReason(split))));
+    }
+    for (JsonNode job : status.path("maintenance_jobs")) {
+      String kind = job.path("kind").asString();
+      if (!kind.equals("split")) {
+        rows.add(
+            List.of(
+                kind.replace('_', ' ') + " (" + job.path("subject").asString() + ")",
+                job.path("phase").asString() + formatWaitReason(job)));
+      }
     }
     status
         .path("scan_partitions")
@@ -265,6 +272,10 @@ public final class StatusCommand implements Runnable {
                         "at partition %d of %d"
                             .formatted(partition.asInt() + 1, status.path("partitions").size()))));
     return rows.size() == 1 ? "" : "\n" + TextFormats.formatTable(rows);
+  }
+
+  private static String formatWaitReason(JsonNode job) {
+    return job.hasNonNull("wait_reason") ? ": " + job.path("wait_reason").asString() : "";
   }
 
   private static String formatErasures(JsonNode erasures) {

@@ -36,7 +36,8 @@ public record ClusterStatus(
     @Nullable String controlProblem,
     @Nullable String erasureWaitReason,
     @Nullable String placementProblem,
-    List<Zone> zones) {
+    List<Zone> zones,
+    List<MaintenanceJob> maintenanceJobs) {
   /** The value of a quantity that no current report gives. */
   public static final long UNKNOWN = -1;
 
@@ -62,6 +63,7 @@ public record ClusterStatus(
         null,
         null,
         null,
+        List.of(),
         List.of());
   }
 
@@ -129,7 +131,8 @@ public record ClusterStatus(
         controlProblem,
         erasureWaitReason,
         placementProblem,
-        topology.zones());
+        topology.zones(),
+        maintenanceJobs);
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.freshpipe.core.control;
 
+import static io.freshpipe.core.control.PlannerSequence.SCAN_INTERVAL_PER_NODE_NANOS;
+import static io.freshpipe.core.control.PlannerSequence.SCAN_INTERVAL_NANOS;
 import io.freshpipe.core.control.ControlMessage.AdminRequest;
 import io.freshpipe.core.control.ControlMessage.Heartbeat;
 import io.freshpipe.core.control.ControlMessage.LeaderRequest;
@@ -29,8 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Controller {
   private static final long PROPOSAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long SCAN_INTERVAL_PER_NODE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long MEASUREMENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long STALL_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long FIRST_REPORT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -43,19 +43,13 @@ final class Controller {
   private final StatusService statuses;
   private final MetadataStore store;
   private final PeerGate peerGate;
-  private final ErasureCheck erasureCheck;
   private final HistoryRecorder history;
   private final ReplayProgress progress;
   private final NodeTracker tracker;
   private final CommandQueue commands;
-  private final ReadinessTracker readiness;
-
-  private final Regrouper regrouper;
   private final ErasureImporter erasureImporter;
-  private final StoreAdopter storeAdopter;
-  private final RekeyCoordinator rekeys;
   private final TopologyManager topology;
-  private final RetentionHorizons horizons = new RetentionHorizons();
+  private final PlannerSequence planners;
   private final PlannerGuard guard = new PlannerGuard();
   private long round = FIRST_ROUND;
   private long announcedRound;
@@ -63,11 +57,9 @@ final class Controller {
   private long pushedVersion;
   private long proposedVersion;
   private long proposalDeadlineNanos;
-  private long scanDeadlineNanos;
   private long measurementDeadlineNanos;
   private long hintDeadlineNanos;
   private long lastTickNanos;
-  private long historyDeadlineNanos;
   private long passDeadlineNanos;
 
   Controller(
@@ -91,7 +83,6 @@ final class Controller {
     this.relay = relay;
     this.store = store;
     this.peerGate = peerGate;
-    this.erasureCheck = erasureCheck;
     history = new HistoryRecorder(localHistory);
     this.progress = progress;
     startNanos = nowNanos;
@@ -103,14 +94,22 @@ final class Controller {
             downtimes.computeDowntimeNanos(nowNanos),
             nowNanos);
     commands = new CommandQueue(channel, executor, tracker, () -> ++round);
-    readiness = new ReadinessTracker(tracker, progress, () -> ++round);
-    regrouper = new Regrouper(tracker, readiness, () -> ++round);
-    rekeys = new RekeyCoordinator(tracker);
     erasureImporter = new ErasureImporter(executor, objectStore);
-    storeAdopter = new StoreAdopter(executor, objectStore);
     topology =
         new TopologyManager(
             tracker, zoneOutages, addresses, executor, guard, replacementDelayNanos);
+    planners =
+        new PlannerSequence(
+            tracker,
+            guard,
+            history,
+            erasureCheck,
+            erasureImporter,
+            new StoreAdopter(executor, objectStore),
+            topology,
+            commands,
+            progress,
+            () -> ++round);
     statuses = new StatusService(channel, executor, tracker, progress, this::findProblem, topology);
     progress.clearSamples();
   }
@@ -185,7 +184,7 @@ final class Controller {
     MetadataDelta delta =
         isProposalPending || !group.canPropose()
             ? null
-            : createDelta(metadata, group, timeMillis, nowNanos);
+            : planners.createDelta(metadata, group, timeMillis, nowNanos);
     if (delta != null) {
       group.propose(MetadataCodec.encodeDelta(delta));
       proposedVersion = delta.version();
@@ -220,157 +219,6 @@ final class Controller {
             .filter(Objects::nonNull)
             .collect(Collectors.joining("; "));
     return problems.isEmpty() ? null : problems;
-  }
-
-  private @Nullable MetadataDelta createDelta(
-      ClusterMetadata metadata, RaftGroup group, long timeMillis, long nowNanos) {
-    MetadataDelta opening = history.createOpeningDelta(metadata);
-    if (opening != null) {
-      return guard.runPlanner(
-          "the history id",
-          metadata,
-          () -> erasureImporter.requireImportAfterLoss(metadata, opening));
-    }
-    MetadataDelta adoption = storeAdopter.createDelta(metadata, nowNanos);
-    if (adoption != null) {
-      return adoption;
-    }
-    if (metadata.catalog().getErasureProgress().isImportPending()) {
-      return createImportDelta(metadata, group, timeMillis, nowNanos);
-    }
-
-    MetadataDelta delta = null;
-    if (nowNanos >= historyDeadlineNanos) {
-      historyDeadlineNanos = nowNanos + metadata.nodes().size() * SCAN_INTERVAL_PER_NODE_NANOS;
-      delta = guard.runPlanner("log starts", metadata, () -> createReportDelta(metadata));
-    }
-    if (delta == null) {
-      delta =
-          guard.runPlanner(
-              "ready versions", metadata, () -> readiness.createReadyDelta(metadata, nowNanos));
-    }
-    if (delta == null && tryStartScan(metadata, nowNanos)) {
-      delta =
-          guard.runPlanner(
-              "failed versions", metadata, () -> readiness.createFailureDelta(metadata));
-      if (delta == null) {
-        delta = createTopologyDelta(metadata, group, nowNanos);
-      }
-      if (delta == null) {
-        delta =
-            guard.runPlanner(
-                "the split",
-                metadata,
-                () -> new SplitPlanner(metadata, tracker.getReports()).createDelta());
-      }
-    }
-    if (delta == null && CatalogMigration.isPending(metadata.catalog())) {
-      delta =
-          planCatalog(
-              "the catalog's migration",
-              metadata,
-              () ->
-                  CatalogMigration.migrateCatalog(
-                      metadata.catalog(), metadata.secondLevelTimeMillis()));
-    }
-    // A stream's writes or its staged records wait for these steps.
-    if (delta == null
-        && metadata.catalog().streams().stream()
-            .anyMatch(stream -> stream.holdsWrites() || stream.isInHandover())) {
-      delta = createRekeyDelta(metadata, timeMillis, nowNanos);
-    }
-    // Horizons precede commands, so that an apply after an upgrade finds one.
-    if (delta == null && !commands.isApplyInProgress(metadata.catalog())) {
-      delta =
-          planCatalog(
-              "retention", metadata, () -> horizons.raiseHorizons(metadata, timeMillis, nowNanos));
-      if (delta == null) {
-        delta = createRekeyDelta(metadata, timeMillis, nowNanos);
-      }
-      if (delta == null) {
-        delta =
-            planCatalog(
-                "new fields",
-                metadata,
-                () -> FieldPropagation.finishPropagation(metadata, tracker, timeMillis));
-      }
-      if (delta == null) {
-        delta =
-            planCatalog(
-                "erasures",
-                metadata,
-                () -> new ErasurePlanner(metadata, tracker).advanceErasures(timeMillis, nowNanos));
-      }
-      if (delta == null) {
-        delta =
-            planCatalog(
-                "the regrouping",
-                metadata,
-                () -> regrouper.advanceRegrouping(metadata, timeMillis, nowNanos));
-      }
-    }
-    return delta == null ? commands.createDelta(metadata, null, timeMillis, nowNanos) : delta;
-  }
-
-  /** The import needs cluster time, whose voters change only by topology deltas and drains. */
-  private @Nullable MetadataDelta createImportDelta(
-      ClusterMetadata metadata, RaftGroup group, long timeMillis, long nowNanos) {
-    MetadataDelta delta =
-        guard.runPlanner(
-            "the import of erasures",
-            metadata,
-            () -> erasureImporter.createDelta(metadata, timeMillis, nowNanos));
-    if (delta == null && tryStartScan(metadata, nowNanos)) {
-      delta = createTopologyDelta(metadata, group, nowNanos);
-    }
-    return delta == null
-        ? commands.createDelta(
-            metadata, erasureImporter.findWaitReason(metadata), timeMillis, nowNanos)
-        : delta;
-  }
-
-  /** Every delta costs several messages for each node, so large clusters batch more changes. */
-  private boolean tryStartScan(ClusterMetadata metadata, long nowNanos) {
-    if (nowNanos < scanDeadlineNanos) {
-      return false;
-    }
-    scanDeadlineNanos =
-        nowNanos
-            + Math.max(SCAN_INTERVAL_NANOS, metadata.nodes().size() * SCAN_INTERVAL_PER_NODE_NANOS);
-    return true;
-  }
-
-  private @Nullable MetadataDelta createReportDelta(ClusterMetadata metadata) {
-    if (erasureCheck.hasMissingErasures(metadata)) {
-      history.addMetadataLoss(metadata);
-    }
-    MetadataDelta delta = history.createReportDelta(metadata);
-    return delta == null ? null : erasureImporter.requireImportAfterLoss(metadata, delta);
-  }
-
-  private @Nullable MetadataDelta createTopologyDelta(
-      ClusterMetadata metadata, RaftGroup group, long nowNanos) {
-    return guard.runPlanner(
-        "node states and moves", metadata, () -> topology.createDelta(metadata, group, nowNanos));
-  }
-
-  private @Nullable MetadataDelta createRekeyDelta(
-      ClusterMetadata metadata, long timeMillis, long nowNanos) {
-    return planCatalog(
-        "new keys", metadata, () -> rekeys.advanceRekeys(metadata, timeMillis, nowNanos));
-  }
-
-  private @Nullable MetadataDelta planCatalog(
-      String name, ClusterMetadata metadata, Supplier<@Nullable Catalog> planner) {
-    return guard.runPlanner(
-        name,
-        metadata,
-        () -> {
-          Catalog catalog = planner.get();
-          return catalog == null
-              ? null
-              : MetadataDelta.createCatalogDelta(metadata, catalog, Map.of());
-        });
   }
 
   /** Asks the nodes that have not answered the current round for a report. */

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a batch of erasures through the steps of {@link ErasureProgress}, on the metadata leader.
+ * Takes a batch of erasures through its {@link MaintenanceJob.Phase}s, on the metadata leader.
  * See journal/erasure.md.
  */
 record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
@@ -46,39 +46,54 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
     if (!retries.isEmpty()) {
       return catalog.withErasures(erasures.withResendFilter(filter.addEvents(retries)));
     }
-    if (progress.rewrittenId() < progress.batchId()) {
-      return haveAllReported(
-              placement -> placement.hosts().stream().filter(nodeId -> !isDown(nodeId)),
-              replica -> replica.rewrittenErasureId() >= progress.batchId())
-          ? catalog.withErasureProgress(progress.finishRewrite(catalog.nextViewId()))
-          : null;
-    }
-    if (progress.rebuiltId() < progress.rewrittenId()) {
-      return replaceNextGroup(catalog, progress);
-    }
-    // A node that is down delays only the confirmation, and no later batch.
-    if (progress.isBatchRunning()
-        && metadata.nodes().stream().noneMatch(node -> isDown(node.id()))) {
-      return haveAllReported(
-                  placement ->
-                      Stream.concat(placement.hosts().stream(), placement.getReadHosts().stream()),
-                  replica -> replica.purgedErasureId() >= progress.rebuiltId())
-              && haveAllLeadersReported()
-              && haveAllMembersPurged(progress.rebuiltId())
-          ? catalog.withErasureProgress(progress.finishPurge())
-          : null;
-    }
-    if (filter.isCollecting()) {
-      return advanceCollection(catalog, filter, nowNanos);
-    }
-    if (erasures.isBatchRequested()) {
-      return canStartBatch()
-          ? catalog.withErasureProgress(progress.startBatch(filter.collectedId(), timeMillis))
-          : null;
-    }
-    return isBatchDue(progress, timeMillis) && canStartBatch() && !canStartSplit()
-        ? catalog.withErasures(erasures.withResendFilter(filter.startCollection(erasures.lastId())))
-        : removeExpiredErasures(catalog, progress, timeMillis);
+    return switch (MaintenanceJob.findRunningBatchPhase(progress)) {
+      case REWRITING -> finishRewrite(catalog, progress);
+      case REBUILDING -> replaceNextGroup(catalog, progress);
+      // A node that is down delays only the confirmation, and no later batch.
+      case PURGING ->
+          metadata.nodes().stream().anyMatch(node -> isDown(node.id()))
+              ? advanceNextBatch(catalog, timeMillis, nowNanos)
+              : finishPurge(catalog, progress);
+      case null, default -> advanceNextBatch(catalog, timeMillis, nowNanos);
+    };
+  }
+
+  private @Nullable Catalog advanceNextBatch(Catalog catalog, long timeMillis, long nowNanos) {
+    Erasures erasures = catalog.getErasures();
+    ErasureProgress progress = erasures.progress();
+    ResendFilter filter = erasures.getResendFilter();
+    return switch (MaintenanceJob.findNextBatchPhase(erasures)) {
+      case PENDING ->
+          isBatchDue(progress, timeMillis) && canStartBatch() && !canStartSplit()
+              ? catalog.withErasures(
+                  erasures.withResendFilter(filter.startCollection(erasures.lastId())))
+              : removeExpiredErasures(catalog, progress, timeMillis);
+      case COLLECTING -> advanceCollection(catalog, filter, nowNanos);
+      case STARTING ->
+          canStartBatch()
+              ? catalog.withErasureProgress(progress.startBatch(filter.collectedId(), timeMillis))
+              : null;
+      case null, default -> removeExpiredErasures(catalog, progress, timeMillis);
+    };
+  }
+
+  private @Nullable Catalog finishRewrite(Catalog catalog, ErasureProgress progress) {
+    return haveAllReported(
+            placement -> placement.hosts().stream().filter(nodeId -> !isDown(nodeId)),
+            replica -> replica.rewrittenErasureId() >= progress.batchId())
+        ? catalog.withErasureProgress(progress.finishRewrite(catalog.nextViewId()))
+        : null;
+  }
+
+  private @Nullable Catalog finishPurge(Catalog catalog, ErasureProgress progress) {
+    return haveAllReported(
+                placement ->
+                    Stream.concat(placement.hosts().stream(), placement.getReadHosts().stream()),
+                replica -> replica.purgedErasureId() >= progress.rebuiltId())
+            && haveAllLeadersReported()
+            && haveAllMembersPurged(progress.rebuiltId())
+        ? catalog.withErasureProgress(progress.finishPurge())
+        : null;
   }
 
   /** Returns null unless a leader has reported a new page of erased events that is not its last. */
@@ -127,10 +142,9 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
         && new SplitPlanner(metadata, tracker.getReports()).createDelta() != null;
   }
 
-  private boolean isBatchDue(ErasureProgress progress, long timeMillis) {
-    return progress.batchId() < metadata.catalog().getErasures().lastId()
-        && (progress.urgentId() > progress.batchId()
-            || Math.abs(timeMillis - progress.batchTimeMillis()) >= BATCH_INTERVAL_MILLIS);
+  private static boolean isBatchDue(ErasureProgress progress, long timeMillis) {
+    return progress.urgentId() > progress.batchId()
+        || Math.abs(timeMillis - progress.batchTimeMillis()) >= BATCH_INTERVAL_MILLIS;
   }
 
   /**
@@ -138,9 +152,7 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
    * none that its resend filter covers after the batch has.
    */
   private boolean canStartBatch() {
-    return Set.of(PartitionSplit.Phase.IDLE, PartitionSplit.Phase.PENDING)
-            .contains(metadata.getSplit().phase())
-        && !metadata.catalog().isRekeying()
+    return MaintenanceJob.findConflict(MaintenanceJob.Kind.ERASURE_BATCH, metadata) == null
         && IntStream.range(0, metadata.getPartitionCount())
             .noneMatch(
                 partition ->

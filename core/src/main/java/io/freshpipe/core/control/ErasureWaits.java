@@ -1,5 +1,8 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.core.control.MaintenanceJob.Phase;
+import io.freshpipe.core.control.MaintenanceJob.Kind;
+import java.util.Objects;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ErasureProgress;
@@ -15,50 +18,72 @@ import org.jspecify.annotations.Nullable;
 record ErasureWaits(ClusterMetadata metadata, Map<Integer, IndexedReport> reports) {
   /** Returns null if no batch is due or running, or if it waits for nothing. */
   @Nullable String findWaitReason() {
-    Catalog catalog = metadata.catalog();
-    ErasureProgress progress = catalog.getErasureProgress();
-    if (progress.rebuiltId() < progress.rewrittenId()) {
-      return findRebuildReason(catalog);
+    Erasures erasures = metadata.catalog().getErasures();
+    Phase runningPhase = MaintenanceJob.findRunningBatchPhase(erasures.progress());
+    Phase nextPhase = MaintenanceJob.findNextBatchPhase(erasures);
+    boolean isNextDue = nextPhase != null && (nextPhase != Phase.PENDING || isUrgent());
+    String conflict =
+        isNextDue && runningPhase != Phase.REBUILDING
+            ? MaintenanceJob.findConflict(Kind.ERASURE_BATCH, metadata)
+            : null;
+    if (conflict != null) {
+      return conflict;
     }
-    if (progress.urgentId() > progress.batchId() || catalog.getErasures().isBatchRequested()) {
-      if (catalog.isRekeying()) {
-        return "a rekey is running";
-      }
-      PartitionSplit.Phase phase = metadata.getSplit().phase();
-      if (phase != PartitionSplit.Phase.IDLE && phase != PartitionSplit.Phase.PENDING) {
-        return "a split is running";
-      }
+    if (runningPhase != null) {
+      return findWaitReason(runningPhase);
     }
+    String purgeReason = findPurgeReason();
+    return purgeReason == null && isNextDue
+        ? findWaitReason(Objects.requireNonNull(nextPhase))
+        : purgeReason;
+  }
+
+  /** Returns why the batch in {@code phase} stays in it, or null if no reason is known. */
+  @Nullable String findWaitReason(Phase phase) {
+    ErasureProgress progress = metadata.catalog().getErasureProgress();
+    return switch (phase) {
+      case REWRITING ->
+          describeNodeWait(
+              (nodeId, report) ->
+                  report.getReport().replicas().stream()
+                      .anyMatch(replica -> lacksRewrite(nodeId, replica, progress.batchId())),
+              "has yet to rewrite its history");
+      case REBUILDING -> findRebuildReason(metadata.catalog());
+      case PURGING ->
+          describeNodeWait(
+              (_, report) -> !report.hasPurgedErasure(progress.rebuiltId()),
+              "has yet to delete its replaced files and objects");
+      case COLLECTING -> "the replicas have yet to report the ids of the erased events";
+      default ->
+          phase == Phase.PENDING && !isUrgent()
+              ? "a batch starts once a day, unless an erasure is urgent"
+              : findStartReason(progress);
+    };
+  }
+
+  private boolean isUrgent() {
+    ErasureProgress progress = metadata.catalog().getErasureProgress();
+    return progress.urgentId() > progress.batchId();
+  }
+
+  private String findStartReason(ErasureProgress progress) {
+    return Objects.requireNonNullElse(
+        MaintenanceJob.findConflict(Kind.ERASURE_BATCH, metadata),
+        progress.isBatchRunning()
+            ? "an earlier batch is running"
+            : "the batch starts once every partition's leader has the current metadata");
+  }
+
+  /** Names the report that the batch lacks, if no node knows a more specific reason. */
+  private String describeNodeWait(BiPredicate<Integer, IndexedReport> isUnfinished, String work) {
+    ErasureProgress progress = metadata.catalog().getErasureProgress();
     return metadata.nodes().stream()
         .filter(
             node -> node.state() == NodeState.DOWN && progress.purgedId() < progress.rebuiltId())
         .map(node -> "node " + node.id() + " is down")
         .findFirst()
         .or(() -> Optional.ofNullable(findPurgeReason()))
-        .orElseGet(() -> describeUnfinishedStep(progress));
-  }
-
-  /** Names the report that the batch lacks, if no node knows a more specific reason. */
-  private @Nullable String describeUnfinishedStep(ErasureProgress progress) {
-    if (progress.rewrittenId() < progress.batchId()) {
-      return describeFirstNode(
-          (nodeId, report) ->
-              report.getReport().replicas().stream()
-                  .anyMatch(replica -> lacksRewrite(nodeId, replica, progress.batchId())),
-          "has yet to rewrite its history");
-    }
-    if (progress.isBatchRunning()) {
-      return describeFirstNode(
-          (_, report) -> !report.hasPurgedErasure(progress.rebuiltId()),
-          "has yet to delete its replaced files and objects");
-    }
-    Erasures erasures = metadata.catalog().getErasures();
-    if (erasures.getResendFilter().isCollecting()) {
-      return "the replicas have yet to report the ids of the erased events";
-    }
-    return progress.urgentId() > progress.batchId() || erasures.isBatchRequested()
-        ? "the batch starts once every partition's leader has the current metadata"
-        : null;
+        .orElseGet(() -> describeFirstNode(isUnfinished, work));
   }
 
   /** An index copy has no history. */

@@ -18,9 +18,10 @@ final class PlannerGuard {
   // By planner name. Each stays until that planner's next success.
   private final Map<String, String> failures = new TreeMap<>();
 
-  /** Returns {@code delta}, or throws what a node would throw when it reads it from the log. */
+  /** Returns {@code delta}, or throws if a node could not apply it, or it breaks an invariant. */
   static MetadataDelta verifyDelta(MetadataDelta delta, ClusterMetadata base) {
-    MetadataCodec.decodeDelta(MetadataCodec.encodeDelta(delta)).applyTo(base);
+    MetadataInvariants.checkDelta(
+        MetadataCodec.decodeDelta(MetadataCodec.encodeDelta(delta)), base);
     return delta;
   }
 

@@ -210,7 +210,7 @@ public final class RekeyCoordinator {
           Collections.nCopies(metadata.getPartitionCount(), Partition.UNSTARTED);
       return key.withRekeyState(
           0,
-          metadata.getSplit().hasChildren()
+          MaintenanceJob.findConflict(MaintenanceJob.Kind.REKEY, metadata) != null
               ? null
               : new RekeyProgress(version, partitions, Phase.COPYING, version));
     }

@@ -180,12 +180,9 @@ final class SplitPlanner {
     if (CatalogMigration.isPending(metadata.catalog())) {
       return "the catalog is being migrated";
     }
-    if (metadata.catalog().getErasureProgress().isBatchRunning()
-        || metadata.catalog().getErasures().isBatchRequested()) {
-      return "a batch of erasures is running";
-    }
-    if (metadata.catalog().isRekeying()) {
-      return "a stream is gaining a key";
+    String conflict = MaintenanceJob.findConflict(MaintenanceJob.Kind.SPLIT, metadata);
+    if (conflict != null) {
+      return conflict;
     }
     return metadata.partitions().stream().anyMatch(Placement::isMoving)
             || metadata.nodes().stream().anyMatch(node -> node.state() == NodeState.DRAINING)

@@ -49,6 +49,7 @@ final class StatusBuilder {
         ReplayQueue.listAdmittedVersions(metadata.catalog()).stream()
             .map(view -> view.definition().id())
             .collect(Collectors.toSet());
+    ClusterStatus.Split split = new SplitPlanner(metadata, reports).describeSplit();
     return new ClusterStatus(
         metadata.clusterId(),
         metadata.version(),
@@ -60,11 +61,12 @@ final class StatusBuilder {
         metadata.catalog().views().stream()
             .map(view -> builder.buildView(view, admittedIds, progress, metadataLeaderId))
             .toList(),
-        new SplitPlanner(metadata, reports).describeSplit(),
+        split,
         controlProblem,
         new ErasureWaits(metadata, reports).findWaitReason(),
         placementProblem,
-        List.of());
+        List.of(),
+        new MaintenanceWaits(metadata, reports).listJobs(split));
   }
 
   /** Lists the nodes and partitions. Any thread may call it. */
@@ -119,7 +121,8 @@ final class StatusBuilder {
         status.controlProblem(),
         status.erasureWaitReason(),
         status.placementProblem(),
-        status.zones());
+        status.zones(),
+        status.maintenanceJobs());
   }
 
   private List<ClusterStatus.Zone> buildZones() {
@@ -285,8 +288,9 @@ final class StatusBuilder {
           + reports.values().stream()
               .flatMap(report -> report.getReport().health().rekeys().stream())
               .filter(report -> report.entityId() == incompleteKey.entityId())
-              .map(StatusBuilder::describeRekeyDelay)
+              .map(MaintenanceWaits::describeDelay)
               .filter(Objects::nonNull)
+              .map(delay -> "; " + delay)
               .findFirst()
               .orElse("");
     }
@@ -300,13 +304,6 @@ final class StatusBuilder {
       }
     }
     return null;
-  }
-
-  private static @Nullable String describeRekeyDelay(RekeyReport report) {
-    if (report.failure() != null) {
-      return "; retrying after: " + report.failure();
-    }
-    return report.throttleReason() == null ? null : "; throttled: " + report.throttleReason();
   }
 
   private static List<Integer> listAllHosts(Placement placement) {

@@ -98,6 +98,9 @@ final class LogPublisher {
     while (mark.index() < readableIndex) {
       mark = mark.advance(log.getBatch(mark.index() + 1));
     }
+    assert log.getSealedMark().getOffset() <= mark.getOffset()
+            && mark.getOffset() <= log.getEnd().getOffset()
+        : "the published " + mark + " is before the sealed offset, or after the last";
     mark = mark.withProof(proofNanos);
     downstream.onLogAdvanced();
   }

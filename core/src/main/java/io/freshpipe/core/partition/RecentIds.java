@@ -450,6 +450,13 @@ final class RecentIds {
     selectSlots(isLive);
   }
 
+  /** A hash of 0 marks a removed slot, and a live slot's tag must not reach its event time. */
+  private boolean fitsSlot(long eventTime, boolean isLive, int batchId) {
+    return slotHashHigh != 0
+        && (!isLive
+            || ((batchId & ~TAG_MASK) == 0 && eventTime >>> (Long.SIZE - EVENT_TIME_SHIFT) == 0));
+  }
+
   private void selectRetrySlotHash(long eventTime) {
     // No backfill record has a negative event time.
     selectBucketHash(-1 - eventTime / TIME_BUCKET_MILLIS);
@@ -585,6 +592,8 @@ final class RecentIds {
     } else {
       selectSlotHash(eventTime, isLive);
     }
+    assert fitsSlot(eventTime, isLive, batchId)
+        : "event time " + eventTime + " or batch id " + batchId + " does not fit a slot";
     long seconds = logAppendTime / 1000;
     newestSeconds = Math.max(newestSeconds, seconds);
     slots.addSlot(
@@ -630,6 +639,11 @@ final class RecentIds {
     int slot = queue.getFirstSlot();
     while (slot != queue.getEndSlot()
         && (getTimeMillis(queue.getFlags(slot)) < endTime || queue.getHash(slot) == 0)) {
+      assert queue.getHash(slot) == 0
+              || (queue.getFlags(slot) & LIVE_FLAG) == 0
+              || needsHistoryLookup(queue.getTimes(slot) >>> EVENT_TIME_SHIFT)
+          : "no lookup would find the evicted record of log append time "
+              + getTimeMillis(queue.getFlags(slot));
       slot++;
     }
     queue.removeSlotsBefore(slot);

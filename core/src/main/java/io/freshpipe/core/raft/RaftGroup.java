@@ -534,6 +534,11 @@ public final class RaftGroup {
 
   /** Runs the timers, and sends the messages that heartbeats cannot replace. */
   public void onTick(long nowNanos) {
+    assert log.getSnapshot().index() <= readableIndex
+            && readableIndex <= commitIndex
+            && commitIndex <= log.getLastIndex()
+        : "the base, readable, commit and last indexes must ascend, but are "
+            + List.of(log.getSnapshot().index(), readableIndex, commitIndex, log.getLastIndex());
     applyHeartbeats(nowNanos);
     needsNextTick = readableIndex < previousTickIndex;
     previousTickIndex = log.getLastIndex();

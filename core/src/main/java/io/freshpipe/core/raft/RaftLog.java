@@ -95,6 +95,7 @@ final class RaftLog {
       throw new IllegalStateException(
           "entry index " + entry.index() + " does not follow last index " + getLastIndex());
     }
+    assert entry.term() >= lastTerm : "entry term " + entry.term() + " is below " + lastTerm;
     int entryCount = entries.getEntryCount();
     if (entryCount + 1 == cumulativeBytes.length) {
       cumulativeBytes = Arrays.copyOf(cumulativeBytes, 2 * entryCount + 1);
@@ -124,6 +125,8 @@ final class RaftLog {
 
   /** Replaces the entries up to {@code index} by a base. */
   void compactThrough(long index, byte[] state) {
+    assert base.index() <= index && index <= lastIndex
+        : "index %d is not from %d to %d".formatted(index, base.index(), lastIndex);
     List<LogEntry> remainingEntries = getEntriesAfter(index);
     if (membershipIndex > index) {
       // The base needs the membership at index.

@@ -306,6 +306,11 @@ class RekeyLimitsTest {
     test.runCommand(1, new AdminCommand.Erase("card", "c", true, 1, 2));
 
     assertThat(test.readStatus(1).erasureWaitReason()).isEqualTo("a rekey is running");
+    assertThat(test.readStatus(1).maintenanceJobs())
+        .map(job -> job.kind() + " " + job.phase() + ": " + job.waitReason())
+        .satisfiesExactly(
+            batch -> assertThat(batch).isEqualTo("ERASURE_BATCH PENDING: a rekey is running"),
+            rekey -> assertThat(rekey).startsWith("REKEY COPYING: ").doesNotEndWith("null"));
   }
 
   @Test

@@ -79,7 +79,7 @@ public final class SimulationRunner {
         acknowledgmentCount.add(summary.acknowledgmentCount());
         answerCount.add(summary.answerCount());
         positionCount.add(summary.positionCount());
-      } catch (RuntimeException | InvariantViolation e) {
+      } catch (RuntimeException | AssertionError e) {
         failureCount.incrementAndGet();
         System.out.println("seed " + seed + " (" + scenario + "): " + e);
       }

@@ -1,5 +1,6 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.core.control.MaintenanceJob;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.control.NodeActivity;
@@ -52,6 +53,9 @@ final class StatusEncoder {
             .orElse(null));
     writeNodeId(json, "metadata_leader", status.metadataLeaderId());
     writeSplit(json, status.split());
+    json.writeArrayPropertyStart("maintenance_jobs");
+    status.maintenanceJobs().forEach(job -> writeJob(json, job));
+    json.writeEndArray();
     json.writePOJOProperty(
         "leader_zones",
         status.zones().stream()
@@ -170,6 +174,15 @@ final class StatusEncoder {
 
   static String formatStage(Stage stage) {
     return stage.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static void writeJob(JsonGenerator json, MaintenanceJob job) {
+    json.writeStartObject();
+    json.writeStringProperty("kind", job.kind().name().toLowerCase(Locale.ROOT));
+    json.writeStringProperty("subject", job.subject());
+    json.writeStringProperty("phase", job.phase().name());
+    json.writeStringProperty("wait_reason", job.waitReason());
+    json.writeEndObject();
   }
 
   private static void writeZone(JsonGenerator json, ClusterStatus.Zone zone) {

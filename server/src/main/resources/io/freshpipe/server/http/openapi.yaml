@@ -1027,6 +1027,16 @@ components:
         restored_at: {type: [string, "null"], format: date-time, description: The last restore from a backup.}
         partition_count: {type: integer}
         metadata_leader: {type: [integer, "null"]}
+        maintenance_jobs:
+          description: The unfinished splits, rekeys and batches of erasures. Empty while the metadata leader runs release 0.4.0.
+          type: array
+          items:
+            type: object
+            properties:
+              kind: {type: string, enum: [split, rekey, erasure_batch]}
+              subject: {type: string}
+              phase: {type: string}
+              wait_reason: {type: [string, "null"]}
         leader_zones: {type: array, description: The most preferred first., items: {type: string}}
         zones:
           description: The leader zones in their order, and then the others by name. Empty while the metadata leader runs release 0.4.0.

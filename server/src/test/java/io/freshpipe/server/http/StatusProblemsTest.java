@@ -165,7 +165,7 @@ class StatusProblemsTest {
     return StatusProblems.listProblems(
         new ClusterStatus(
             "test", 1, 1, 1, null, List.of(), List.of(), List.of(), split, null, null, null,
-            List.of()),
+            List.of(), List.of()),
         List.of());
   }
 
@@ -185,7 +185,7 @@ class StatusProblemsTest {
             null,
             null,
             "No space",
-            List.of());
+            List.of(), List.of());
     assertThat(StatusProblems.listProblems(status, List.of()))
         .containsExactly(new StatusProblems.Problem(StatusProblems.Severity.WARNING, "No space"));
   }

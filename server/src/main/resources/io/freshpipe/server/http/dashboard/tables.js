@@ -94,10 +94,11 @@ export function renderTopics(topics) {
   updateChildren(getElement("topics"), createTable(["Stream", "Topic", "Initial load", "Records loaded", "Lag", "Past retention"], rows));
 }
 
-function listJobs({ erasures, rekeys, split }) {
+function listJobs({ erasures, rekeys, split, maintenance_jobs: jobs }) {
   return [
     ...erasures.map(({ state, count }) => [`Erasures: ${formatCount(count)}`, state]),
     ...rekeys.map(({ stream, entity, percent }) => [`New key ${entity} of ${stream}`, percent == null ? "starting" : `${percent}% copied`]),
+    ...jobs.filter(({ kind, wait_reason: reason }) => kind !== "split" && reason).map((job) => [`${job.kind === "rekey" ? "Rekey" : "Erasures"}: ${job.subject}`, `${job.phase}: ${job.wait_reason}`]),
     ...(split ? [[`Split to ${formatCount(split.partition_count)} partitions`, `${formatCount(split.finished_count)} of ${formatCount(split.partition_count / 2)} new partitions, ${split.phase}${split.wait_reason ? `: ${split.wait_reason}` : ""}`]] : []),
   ];
 }
