@@ -17,4 +17,19 @@ A lost region meant a manual restore. A review stretched 0.4.0 over round trips 
 
 A single machine in the far region cannot answer locally. Its client may share that machine, and a suspension would stop both clocks.
 
-**Tests.** `RegionsTest`, the simulator's `REGIONS`, `LeaderZonesIntegrationTest`, and `scripts/mutate regions`.
+## Repairs
+
+A repair must cross the link, and admission guarantees it 8 MB/s on each node; a copy that a replica needs to serve has no limit. `TransferWindow` sizes each read from another zone by its delay above the shortest.
+Many copies still use the spare bandwidth, but keep the queue short. These are from a model of one queue, with 60 copies on 1 Gbit/s and 10 ms:
+
+| rule | time with a queue over 20 ms |
+| --- | --- |
+| From 16 KiB; grow by a quarter; halve after three slow reads | 10%, in the one of six cases that failed |
+| Grow by what adds 5 ms to a full queue | 1.6% |
+| Also pause after a slow read | 30%: the empty queue let every window grow |
+| **From 8 KiB, no pause, and halve after two** | 0.4% |
+| From 16 KiB, and halve after one | None, but a peer that pauses in a tenth of its reads gets 2 MB/s instead of 12 at 70 ms. |
+
+A configured rate was rejected, since no default fits both 40 Mbit/s and 10 Gbit/s.
+
+**Tests.** `TransferWindowTest`, `RegionsTest`, the simulator's `REGIONS`, `LeaderZonesIntegrationTest`, and `scripts/mutate regions`.

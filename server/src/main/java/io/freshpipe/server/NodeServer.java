@@ -161,7 +161,9 @@ public final class NodeServer {
                 storeConfig.localHistoryMillis(),
                 /* keepsRestartInput= */ true);
     DiskWal wal = new DiskWal(directory.getWalDirectory(), Runnable::run, FatalErrors::haltProcess);
-    SocketRemoteFiles remoteFiles = new SocketRemoteFiles(peers, isPeerBlocked);
+    SocketRemoteFiles remoteFiles =
+        new SocketRemoteFiles(
+            peers, isPeerBlocked, peerId -> isPeerRemote(settings.self().id(), peerId));
 
     node =
         new Node(
@@ -304,6 +306,11 @@ public final class NodeServer {
     if (topicReaders != null && publishedMetadata != null) {
       topicReaders.updateReaders(publishedMetadata);
     }
+  }
+
+  private boolean isPeerRemote(int nodeId, int peerId) {
+    ClusterMetadata metadata = publishedMetadata;
+    return metadata != null && metadata.createZoneLayout().areRemote(nodeId, peerId);
   }
 
   private Catalog getCatalog() {

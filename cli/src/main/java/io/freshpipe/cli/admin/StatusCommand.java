@@ -251,7 +251,7 @@ public final class StatusCommand implements Runnable {
                       split.path("phase").asString(),
                       split.path("finished_count").asInt(),
                       partitionCount / 2,
-formatWaitReason(split))));
+                      formatWaitReason(split))));
     }
     for (JsonNode job : status.path("maintenance_jobs")) {
       String kind = job.path("kind").asString();

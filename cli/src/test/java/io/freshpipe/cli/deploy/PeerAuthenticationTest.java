@@ -204,7 +204,7 @@ class PeerAuthenticationTest {
   }
 
   private static List<FileStore.FileInfo> listFiles(PeerDirectory peers) throws IOException {
-    return new SocketRemoteFiles(peers, _ -> false).listFiles(1, "a");
+    return new SocketRemoteFiles(peers, _ -> false, _ -> false).listFiles(1, "a");
   }
 
   private PeerDirectory createPeers(

@@ -1,7 +1,8 @@
 package io.freshpipe.core.control;
 
-import static io.freshpipe.core.control.PlannerSequence.SCAN_INTERVAL_PER_NODE_NANOS;
 import static io.freshpipe.core.control.PlannerSequence.SCAN_INTERVAL_NANOS;
+import static io.freshpipe.core.control.PlannerSequence.SCAN_INTERVAL_PER_NODE_NANOS;
+
 import io.freshpipe.core.control.ControlMessage.AdminRequest;
 import io.freshpipe.core.control.ControlMessage.Heartbeat;
 import io.freshpipe.core.control.ControlMessage.LeaderRequest;
@@ -10,17 +11,13 @@ import io.freshpipe.core.control.ControlMessage.Registration;
 import io.freshpipe.core.control.ControlMessage.Report;
 import io.freshpipe.core.control.ControlMessage.StatusRequest;
 import io.freshpipe.core.control.ControlMessage.VersionAck;
-import io.freshpipe.core.migration.CatalogMigration;
 import io.freshpipe.core.objects.IdentifiedStore;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.runtime.TaskExecutor;
-import io.freshpipe.protocol.catalog.Catalog;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -13,7 +13,6 @@ import io.freshpipe.protocol.catalog.ViewState;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -23,8 +22,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a batch of erasures through its {@link MaintenanceJob.Phase}s, on the metadata leader.
- * See journal/erasure.md.
+ * Takes a batch of erasures through its {@link MaintenanceJob.Phase}s, on the metadata leader. See
+ * journal/erasure.md.
  */
 record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
   private static final long BATCH_INTERVAL_MILLIS = TimeUnit.DAYS.toMillis(1);

@@ -1,15 +1,14 @@
 package io.freshpipe.core.control;
 
-import io.freshpipe.core.control.MaintenanceJob.Phase;
 import io.freshpipe.core.control.MaintenanceJob.Kind;
-import java.util.Objects;
-import io.freshpipe.core.split.PartitionSplit;
+import io.freshpipe.core.control.MaintenanceJob.Phase;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ErasureProgress;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;

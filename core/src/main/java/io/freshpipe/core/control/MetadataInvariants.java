@@ -23,13 +23,16 @@ final class MetadataInvariants {
     for (NodeEntry node : delta.nodes()) {
       NodeEntry former = base.findNode(node.id());
       checkInvariant(
-          former == null || former.state() != NodeState.REMOVED || node.state() == NodeState.REMOVED,
+          former == null
+              || former.state() != NodeState.REMOVED
+              || node.state() == NodeState.REMOVED,
           "a removed node stays removed",
           node);
     }
     delta
         .placements()
-        .forEach((groupId, placement) -> checkPlacement(base.getPlacement(groupId), placement, next));
+        .forEach(
+            (groupId, placement) -> checkPlacement(base.getPlacement(groupId), placement, next));
     checkIds(base.catalog(), next.catalog());
     checkJobs(base, next);
   }
@@ -91,12 +94,14 @@ final class MetadataInvariants {
 
   private static void checkNoConflict(Kind kind, ClusterMetadata base) {
     String conflict = MaintenanceJob.findConflict(kind, base);
-    checkInvariant(conflict == null, "no job starts beside one that blocks it", kind + ": " + conflict);
+    checkInvariant(
+        conflict == null, "no job starts beside one that blocks it", kind + ": " + conflict);
   }
 
   private static void checkInvariant(boolean holds, String invariant, Object subject) {
     if (!holds) {
-      throw new IllegalStateException("the delta breaks the invariant that %s: %s".formatted(invariant, subject));
+      throw new IllegalStateException(
+          "the delta breaks the invariant that %s: %s".formatted(invariant, subject));
     }
   }
 }

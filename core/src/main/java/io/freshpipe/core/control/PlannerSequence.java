@@ -197,7 +197,8 @@ final class PlannerSequence {
   private @Nullable MetadataDelta planMigration(Pass pass) {
     ClusterMetadata metadata = pass.metadata;
     return toDelta(
-        pass, CatalogMigration.migrateCatalog(metadata.catalog(), metadata.secondLevelTimeMillis()));
+        pass,
+        CatalogMigration.migrateCatalog(metadata.catalog(), metadata.secondLevelTimeMillis()));
   }
 
   private @Nullable MetadataDelta planRetention(Pass pass) {
@@ -209,7 +210,8 @@ final class PlannerSequence {
   }
 
   private @Nullable MetadataDelta planFields(Pass pass) {
-    return toDelta(pass, FieldPropagation.finishPropagation(pass.metadata, tracker, pass.timeMillis));
+    return toDelta(
+        pass, FieldPropagation.finishPropagation(pass.metadata, tracker, pass.timeMillis));
   }
 
   private @Nullable MetadataDelta planErasures(Pass pass) {
@@ -218,7 +220,8 @@ final class PlannerSequence {
   }
 
   private @Nullable MetadataDelta planRegrouping(Pass pass) {
-    return toDelta(pass, regrouper.advanceRegrouping(pass.metadata, pass.timeMillis, pass.nowNanos));
+    return toDelta(
+        pass, regrouper.advanceRegrouping(pass.metadata, pass.timeMillis, pass.nowNanos));
   }
 
   private static @Nullable MetadataDelta toDelta(Pass pass, @Nullable Catalog catalog) {

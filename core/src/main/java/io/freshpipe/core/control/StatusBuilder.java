@@ -2,7 +2,6 @@ package io.freshpipe.core.control;
 
 import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.raft.ZoneLayout;
-import io.freshpipe.core.rekey.RekeyReport;
 import io.freshpipe.protocol.catalog.RekeyProgress;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;

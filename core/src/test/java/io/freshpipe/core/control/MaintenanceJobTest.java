@@ -27,7 +27,9 @@ class MaintenanceJobTest {
     for (Phase phase : List.of(Phase.REWRITING, Phase.REBUILDING, Phase.PURGING)) {
       metadata = applyDelta(metadata, changeProgress(metadata, steps.get(phase)));
 
-      assertThat(MaintenanceJob.listJobs(metadata)).map(MaintenanceJob::phase).containsExactly(phase);
+      assertThat(MaintenanceJob.listJobs(metadata))
+          .map(MaintenanceJob::phase)
+          .containsExactly(phase);
       assertThat(MaintenanceJob.findConflict(Kind.SPLIT, metadata))
           .isEqualTo("a batch of erasures is running");
       assertThat(MaintenanceJob.findConflict(Kind.REKEY, metadata)).isNull();
@@ -52,7 +54,8 @@ class MaintenanceJobTest {
   @Test
   void noJobStartsBesideOneThatBlocksIt() {
     ClusterMetadata copying = applyDelta(idle, startCopying(idle));
-    ClusterMetadata rewriting = applyDelta(idle, changeProgress(idle, each -> each.startBatch(7, 1)));
+    ClusterMetadata rewriting =
+        applyDelta(idle, changeProgress(idle, each -> each.startBatch(7, 1)));
 
     assertRefusal(copying, changeProgress(copying, each -> each.startBatch(7, 1)), "a split");
     assertRefusal(rewriting, startCopying(rewriting), "a batch of erasures");
@@ -83,9 +86,13 @@ class MaintenanceJobTest {
     assertRefusal(idle, changePlacement(placement.withTarget(target, 1)), "its epoch");
     assertRefusal(idle, changePlacement(new Placement(target, target, 2)), "remains a host");
     assertRefusal(
-        idle, changePlacement(placement.withTarget(List.of(firstId, firstId, spareId), 2)), "three");
+        idle,
+        changePlacement(placement.withTarget(List.of(firstId, firstId, spareId), 2)),
+        "three");
     assertRefusal(
-        idle, changePlacement(placement.withTarget(List.of(firstId, secondId, 9), 2)), "registered");
+        idle,
+        changePlacement(placement.withTarget(List.of(firstId, secondId, 9), 2)),
+        "registered");
   }
 
   @Test
@@ -122,7 +129,8 @@ class MaintenanceJobTest {
     return PlannerGuard.verifyDelta(delta, base).applyTo(base);
   }
 
-  private static void assertRefusal(ClusterMetadata base, MetadataDelta delta, String expectedText) {
+  private static void assertRefusal(
+      ClusterMetadata base, MetadataDelta delta, String expectedText) {
     assertThatIllegalStateException()
         .isThrownBy(() -> PlannerGuard.verifyDelta(delta, base))
         .withMessageContaining(expectedText);

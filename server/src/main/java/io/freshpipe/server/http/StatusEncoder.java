@@ -1,8 +1,8 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.control.MaintenanceJob;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.control.MaintenanceJob;
 import io.freshpipe.core.control.NodeActivity;
 import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.freshness.SourceWatermarks;

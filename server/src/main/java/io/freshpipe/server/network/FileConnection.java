@@ -57,6 +57,15 @@ final class FileConnection implements Closeable {
         frame.putInt(request.getSize()).put(request.getArray(), 0, request.getSize()).array());
   }
 
+  /** Requests a part of the open file. */
+  void requestBytes(long position, int length) throws IOException {
+    ByteWriter request = new ByteWriter();
+    request.writeByte(FileProtocol.READ);
+    request.writeVarLong(position);
+    request.writeVarLong(length);
+    sendRequest(request);
+  }
+
   ByteReader receiveResult() throws IOException, RemoteFailure {
     return new ByteReader(readBytes(readResultLength()));
   }

@@ -1,6 +1,5 @@
 package io.freshpipe.server.network;
 
-import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.server.network.FileConnection.RemoteFailure;
 import java.io.IOException;
 
@@ -55,11 +54,7 @@ final class ReadAhead {
     pendingPosition = position;
     pendingBytes = (int) Math.min(maxLength, FileProtocol.MAX_READ_BYTES);
     hasResultBegun = false;
-    ByteWriter request = new ByteWriter();
-    request.writeByte(FileProtocol.READ);
-    request.writeVarLong(position);
-    request.writeVarLong(pendingBytes);
-    connection.sendRequest(request);
+    connection.requestBytes(position, pendingBytes);
   }
 
   private void beginResult(FileConnection connection) throws IOException, RemoteFailure {

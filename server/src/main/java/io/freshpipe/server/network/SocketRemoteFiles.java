@@ -32,6 +32,8 @@ public final class SocketRemoteFiles implements RemoteFiles {
 
   private final PeerDirectory directory;
   private final IntPredicate isPeerBlocked;
+  private final IntPredicate isPeerRemote;
+  private final Map<Integer, TransferWindow> windowsByNode = new ConcurrentHashMap<>();
   private final Map<Integer, Long> timeoutNanosByNode = new ConcurrentHashMap<>();
   // Oldest first. Guarded by this.
   private final List<IdleConnection> idleConnections = new ArrayList<>();
@@ -42,7 +44,10 @@ public final class SocketRemoteFiles implements RemoteFiles {
     T run(FileConnection connection) throws IOException, RemoteFailure;
   }
 
-  public SocketRemoteFiles(PeerDirectory directory, IntPredicate isPeerBlocked) {
+  /** {@code isPeerRemote} tells whether a node may be in another region. */
+  public SocketRemoteFiles(
+      PeerDirectory directory, IntPredicate isPeerBlocked, IntPredicate isPeerRemote) {
+    this.isPeerRemote = isPeerRemote;
     this.directory = directory;
     this.isPeerBlocked = isPeerBlocked;
   }
@@ -61,7 +66,12 @@ public final class SocketRemoteFiles implements RemoteFiles {
     Session session = new Session(nodeId);
     try {
       long sizeBytes = session.sendNameRequest(FileProtocol.OPEN, name).readVarLong();
-      return new RemoteReader(session, sizeBytes, new ReadAhead(sizeBytes));
+      return isPeerRemote.test(nodeId)
+          ? new WindowedReader(
+              session,
+              sizeBytes,
+              windowsByNode.computeIfAbsent(nodeId, _ -> new TransferWindow(System.nanoTime())))
+          : new RemoteReader(session, sizeBytes, new ReadAhead(sizeBytes));
     } catch (IOException | RuntimeException exception) {
       session.close();
       throw exception;
@@ -190,6 +200,40 @@ public final class SocketRemoteFiles implements RemoteFiles {
         return;
       }
       addIdleConnection(nodeId, current);
+    }
+  }
+
+  /** Reads nothing ahead, since it must time each request. */
+  private record WindowedReader(Session session, long sizeBytes, TransferWindow window)
+      implements FileStore.Reader {
+    @Override
+    public long getSizeBytes() {
+      return sizeBytes;
+    }
+
+    @Override
+    public void readFully(long position, byte[] destination, int start, int length)
+        throws IOException {
+      for (int copiedBytes = 0; copiedBytes < length; ) {
+        int skippedBytes = copiedBytes;
+        int byteCount = Math.min(length - copiedBytes, window.getSizeBytes());
+        long startNanos = System.nanoTime();
+        copiedBytes +=
+            session.runExchange(
+                connection -> {
+                  connection.requestBytes(position + skippedBytes, byteCount);
+                  connection.beginResult(byteCount);
+                  connection.readResultBytes(destination, start + skippedBytes, byteCount);
+                  return byteCount;
+                });
+        long nowNanos = System.nanoTime();
+        window.recordRequest(byteCount, nowNanos - startNanos, nowNanos);
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      session.close();
     }
   }
 

@@ -185,7 +185,8 @@ class StatusProblemsTest {
             null,
             null,
             "No space",
-            List.of(), List.of());
+            List.of(),
+            List.of());
     assertThat(StatusProblems.listProblems(status, List.of()))
         .containsExactly(new StatusProblems.Problem(StatusProblems.Severity.WARNING, "No space"));
   }

@@ -7,21 +7,26 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ReadAheadTest {
-  @Test
-  void seekOrCloseAfterSequentialReadsNeverReturnsAnotherRequestsBytes(@TempDir Path root)
-      throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void seekOrCloseAfterSequentialReadsNeverReturnsAnotherRequestsBytes(
+      boolean isRemote, @TempDir Path root) throws IOException {
     SplittableRandom random = new SplittableRandom(1);
     byte[] contents = new byte[(3 << 20) + 5];
     random.nextBytes(contents);
     try (TestNode receiver = new TestNode(root, "test", 1, 0);
         TestNode source = new TestNode(root, "test", 2, 0)) {
       receiver.addPeer(2, source.peerPort);
+      if (isRemote) {
+        receiver.remotePeers.add(2);
+      }
       try (FileStore.Writer writer = source.files.createFile("a/b")) {
         writer.write(contents, 0, contents.length);
         writer.publish();

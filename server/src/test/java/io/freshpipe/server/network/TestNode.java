@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 final class TestNode implements AutoCloseable {
   final BlockingQueue<byte[]> receivedFrames = new LinkedBlockingQueue<>();
   final Set<Integer> blockedPeers = ConcurrentHashMap.newKeySet();
+  final Set<Integer> remotePeers = ConcurrentHashMap.newKeySet();
   volatile boolean isDecoderFailing;
   final DiskFileStore files;
   final NodeLoop loop;
@@ -55,7 +56,7 @@ final class TestNode implements AutoCloseable {
             seeds,
             TransportSecurity.PLAINTEXT);
     transport = new NettyPeerTransport(loop, peers);
-    remoteFiles = new SocketRemoteFiles(peers, blockedPeers::contains);
+    remoteFiles = new SocketRemoteFiles(peers, blockedPeers::contains, remotePeers::contains);
     loop.startNode(() -> Long.MAX_VALUE);
     peerPort =
         getPort(
