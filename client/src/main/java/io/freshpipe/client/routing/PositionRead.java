@@ -154,8 +154,11 @@ final class PositionRead {
       selector.getPositionRoundTrips().addSample(0);
       endAttempts();
     } else if (!hasEnded) {
-      timer.scheduleAfter(
-          expectsAnswer(acknowledgedAt) ? selector.getPositionRoundTrips().getHedgeDelay() : 0);
+      // The leader has just responded, so an earlier hedge rarely wins.
+      long delayNanos =
+          Math.min(
+              selector.getPositionRoundTrips().getOverdueDelay(), (deadline - acknowledgedAt) / 3);
+      timer.scheduleAfter(expectsAnswer(acknowledgedAt) ? delayNanos : 0);
     }
   }
 

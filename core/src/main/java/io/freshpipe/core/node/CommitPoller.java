@@ -2,14 +2,17 @@ package io.freshpipe.core.node;
 
 import io.freshpipe.core.raft.CommitReport;
 import io.freshpipe.core.raft.FrameStamp;
+import io.freshpipe.core.raft.Membership;
 import io.freshpipe.core.transport.PeerChannel;
 import io.freshpipe.protocol.ByteReader;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.function.Consumer;
 
 /**
@@ -30,6 +33,7 @@ final class CommitPoller {
   private final Map<Integer, Replica> requestedReplicas = new LinkedHashMap<>();
   // By poll number, and then by partition.
   private final Map<Long, Map<Integer, PartitionPoll>> pendingPolls = new HashMap<>();
+  private final Queue<CommitWait> commitWaits = new ArrayDeque<>();
   private long pollCount;
   private long pollAllowedNanos;
 
@@ -44,6 +48,13 @@ final class CommitPoller {
       long startNanos,
       ReadReleaser readReleaser,
       Map<Integer, CommitReport> reportsByNode) {}
+
+  /**
+   * A poll that a majority has answered, with entries that the replica has yet to commit. Its reads
+   * then need no report of a slow leader.
+   */
+  private record CommitWait(
+      long pollNumber, int partition, Membership membership, long lastIndex, long markIndex) {}
 
   CommitPoller(ShardContext context, ReplicaSet replicas) {
     this.context = context;
@@ -71,6 +82,7 @@ final class CommitPoller {
   }
 
   void startDuePoll(long nowNanos) {
+    checkCommitWaits();
     if (nowNanos < getDeadlineNanos()) {
       return;
     }
@@ -155,29 +167,71 @@ final class CommitPoller {
     replica.getGroup().adoptCommitIndex(peerId, report);
     poll.reportsByNode().put(peerId, report);
     poll.reportsByNode().putIfAbsent(context.getNodeId(), ownReport);
+    Membership membership = replica.getGroup().getMembership();
+    if (tryReleaseReads(poll, membership, ownReport.lastIndex())) {
+      polls.remove(report.groupId());
+    } else if (CommitReport.isCoveredByMajority(Long.MAX_VALUE, membership, poll.reportsByNode())) {
+      commitWaits.add(
+          new CommitWait(
+              pollNumber,
+              report.groupId(),
+              membership,
+              ownReport.lastIndex(),
+              replica.getLog().getMark().index()));
+    }
+  }
+
+  /**
+   * Repeats the check of the polls whose replicas have committed more, and ends the others' waits.
+   */
+  private void checkCommitWaits() {
+    for (int count = commitWaits.size(); count > 0; count--) {
+      CommitWait wait = commitWaits.remove();
+      Map<Integer, PartitionPoll> polls = pendingPolls.getOrDefault(wait.pollNumber(), Map.of());
+      PartitionPoll poll = polls.get(wait.partition());
+      if (poll == null
+          || !poll.replica().equals(replicas.findReplica(wait.partition()))
+          || !poll.replica().hasWaitingReads()
+          || !poll.replica().getGroup().getMembership().equals(wait.membership())) {
+        continue;
+      }
+      if (poll.replica().getLog().getMark().index() > wait.markIndex()
+          && poll.replica().getGroup().createCommitReport() != null
+          && tryReleaseReads(poll, wait.membership(), wait.lastIndex())) {
+        polls.remove(wait.partition());
+      } else {
+        commitWaits.add(wait);
+      }
+    }
+  }
+
+  /** {@code membership} is the newest in the replica's log through {@code lastIndex}. */
+  private boolean tryReleaseReads(PartitionPoll poll, Membership membership, long lastIndex) {
+    Replica replica = poll.replica();
     if (context.hasNewerMetadataSince(poll.startNanos())) {
       // The catalog may be outdated, so the reads wait for a proof.
-      return;
+      return false;
     }
     if (replica.getLog().getSplitChild().isCopying()) {
       // The parent may have later records.
-      return;
+      return false;
     }
     long ownIndex = replica.getLog().getMark().index();
     OptionalLong index = CommitReport.findCoveringIndex(poll.reportsByNode());
     boolean hasAllCommits =
         ownIndex >= index.orElse(Long.MAX_VALUE)
-            || (ownIndex >= ownReport.lastIndex()
-                && CommitReport.isCoveredByMajority(
-                    ownIndex, replica.getGroup().getMembership(), poll.reportsByNode()));
+            || (ownIndex >= lastIndex
+                && CommitReport.isCoveredByMajority(ownIndex, membership, poll.reportsByNode()));
     boolean isProof = CommitReport.provesWatermark(ownIndex, poll.reportsByNode());
     // The bound of an older proof needs the clock of a second machine.
-    if (isProof
-        || (hasAllCommits
-            && context.getSuspensionBound().findConfirmedNanos() >= poll.startNanos())) {
-      polls.remove(report.groupId());
+    boolean isReleased =
+        isProof
+            || (hasAllCommits
+                && context.getSuspensionBound().findConfirmedNanos() >= poll.startNanos());
+    if (isReleased) {
       replica.refreshWatermarks(context.getNowNanos());
       poll.readReleaser().releaseReads(replica.getLog().getMark().getOffset(), isProof);
     }
+    return isReleased;
   }
 }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
+import io.freshpipe.core.simulation.SimulatedNetwork.Link;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -14,6 +16,30 @@ import org.junit.jupiter.api.Test;
 /** Decisions with {@code write} and a short timeout, while one node at a time stands still. */
 class StalledLeaderTest {
   @AutoClose private final StallingCluster cluster = new StallingCluster(6, 2);
+
+  @Test
+  void leaderWithSlowLinksDelaysNoLatestRead() {
+    // Paced nodes always have entries that are not yet committed.
+    cluster
+        .nodes
+        .cluster
+        .getMachines()
+        .forEach(machine -> machine.getProcess().getClock().setLoopLoad(0.7));
+    cluster.runDecisions(1000, 3 * SECOND);
+    List<DecisionContext> decisions = new ArrayList<>();
+    for (int nodeId = 1; nodeId <= 6; nodeId++) {
+      for (int peerId : cluster.nodes.listNodesExcept(List.of(nodeId))) {
+        for (Link link : List.of(new Link(nodeId, peerId), new Link(peerId, nodeId))) {
+          cluster.nodes.cluster.getNetwork().delayLink(link, 50 * MILLISECOND, SECOND / 4);
+        }
+      }
+      decisions.addAll(cluster.runDecisions(150, SECOND / 4));
+      cluster.nodes.timeline.runFor(SECOND / 4);
+    }
+
+    assertThat(decisions).allMatch(decision -> decision.getStatus() == ReadStatus.FRESH);
+    assertThat(decisions).anyMatch(decision -> !decision.write().isAcknowledged());
+  }
 
   @Test
   void decisionsAreFreshInTime() {
