@@ -2,6 +2,24 @@
 
 **Problem.** On six cores, three nodes held load factor 6, and each node's one event loop was saturated at 8. The targets are factor 10, and 33.4 on 14 cores.
 
+## Where the time goes
+
+One profile of e7393914 at factor 7, where a node stores 151,000 records and answers 12,600 reads a second. The limits are those of [a node](node-cpu.md) and of [a row](live-rows-cost.md#the-roofline).
+
+| | cores of three nodes | for each | limit |
+| --- | --- | --- | --- |
+| The loop: reads | 0.87 | 23 µs a read | 13 |
+| Folds | 0.55 | 1.2 µs a record | 0.6 |
+| Validation, ids, appends and Raft | 0.35 | 0.8 µs a record | 0.3: two cache misses, a hash and three copies |
+| Sockets; ticks and housekeeping | 0.18; 0.16 | | |
+| Replays and their copies | 0.60 | | |
+| Seals, their digests and the followers' ids | 0.38 | 0.8 µs a record | 0.4 |
+| The WAL's thread | 0.22 | | |
+| The control loop; the compiler; the collector; heap growth | 0.15; 0.15; 0.13; 0.14 | | |
+| Late events' lookups | 0.07 | 50 µs a lookup | |
+
+No class has 5% of the samples. The write path is a seventh of the loop, so even at no cost it would raise the capacity only from factor 7 to 8.
+
 ## Huge pages for the heap
 
 A ZGC heap is an in-memory file, which gets huge pages only if the host sets `shmem_enabled`. Two earlier attempts collapsed the pages of a heap in use, which [blocks its threads](node-cpu.md), or [gained nothing](event-loop-scheduler.md).
@@ -25,3 +43,27 @@ The background thread pays more, since a huge page is usually memory that the hy
 
 At factor 33.4, acknowledgments took 8 s although the loops were 43% busy. The ids of two minutes may take 40% of the heap, at 48 bytes each, and a local cluster capped its heaps at 8 GiB.
 That admits 520,000 records a second, and the load has 720,000. The cap is now a deployed node's 24 GiB.
+
+## Copies
+
+Arrays of record bytes were 37% of all allocation. A peer frame was copied to remove its checksum, and each client frame and open entry had an array of its own. Those three copies are gone.
+The partitions of a loop also share their cursors, and a write that waits for nothing skips the fair queue.
+
+In one cluster with both builds, two nodes that led equally many records allocated 353 and 250 MiB of byte arrays on their loops. The CPU time's change was within the noise, which is 8% between such nodes.
+
+## Tried, and not kept
+
+Most of these ran on the nodes of one cluster, so that all had the same host. A backfill loads them equally, to about 2%.
+
+| change | result |
+| --- | --- |
+| `InlineSmallCode=2500`; with `FreqInlineSize=325` too | A backfill's loop took 10.40 and 10.27 s, against 10.39. The compiler took 1.2 and 2.0 times as long. In one run past the capacity, both together had the fewest late decisions. |
+| Huge pages for the code cache, or for all anonymous memory | No change beyond the noise, before and after a collapse under live load. |
+| The WAL's batch stays in its buffer until it is durable | It saves a fifth of the loop's byte arrays, but 0.1% of its time. The first version wrote fragments that recovery refused, since their encoder takes the array's length for the batch's. |
+
+| estimated only | gain | why not |
+| --- | --- | --- |
+| `O_DIRECT` for the WAL | 2% of a node | Its two writes against SIGKILL would both reach the device. |
+| Followers index no ids below 500,000 | 2% | A failover would index for 0.3 s. |
+| Lookups on the loop if the filters are cached | 1% | The loop's own time would not fall. |
+| Early seals of only the largest tails | 3% of a node with 500 replicas | Not built. There, half of the seals have too few records to be [shared](shared-segments.md). |
