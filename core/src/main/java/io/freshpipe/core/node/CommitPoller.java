@@ -17,9 +17,10 @@ import java.util.function.Consumer;
 
 /**
  * Releases {@code latest} reads after one round trip, by asking the other voters for their commit
- * and last indexes. Its messages wait for no flush and no disk. A read whose poll fails still gets
- * its proof instant, two or three flushes later. A poll also tells a follower of the commit that a
- * {@code session} read needs. See journal/latest-reads.md.
+ * and last indexes. Its messages wait for no flush and no disk, except on a loop that decisions
+ * with {@code write} keep busy. A read whose poll fails still gets its proof instant, two or three
+ * flushes later. A poll also tells a follower of the commit that a {@code session} read needs. See
+ * journal/latest-reads.md.
  */
 final class CommitPoller {
   /** A poll that this many later ones have followed is slower than a proof. */
@@ -106,7 +107,7 @@ final class CommitPoller {
     }
     partitionsByPeer.forEach(
         (peerId, partitions) ->
-            context.sendImmediately(
+            context.sendUnpaced(
                 peerId,
                 PeerChannel.COMMIT_POLL,
                 writer -> {
@@ -144,7 +145,7 @@ final class CommitPoller {
         reports.add(report);
       }
     }
-    context.sendImmediately(
+    context.sendUnpaced(
         peerId,
         PeerChannel.COMMIT_REPORTS,
         writer -> {

@@ -34,7 +34,7 @@ final class FlushPacer {
   private static final int URGENT_FLUSHES_PER_INTERVAL = 6;
 
   private static final long MAX_UNPACED_INTERVAL_NANOS = 2 * MILLISECOND;
-  private static final long URGENT_SYNC_WAIT_NANOS = 4 * MILLISECOND;
+  private static final long MIN_SYNC_WAIT_NANOS = 4 * MILLISECOND;
 
   /** Longer rounds start at three different times, by node, which divides the producers' bursts. */
   private static final long MAX_COMMON_ROUND_NANOS = 24 * MILLISECOND;
@@ -58,7 +58,8 @@ final class FlushPacer {
   private boolean isFlushing;
   private long flushStartNanos;
   private boolean isUrgent;
-  private long sendDeadlineNanos;
+  private boolean awaitsSync;
+  private long periodNanos;
 
   // The earliest start of the next flush, and of the next urgent one.
   private long allowedNanos;
@@ -166,8 +167,7 @@ final class FlushPacer {
     flushStartNanos = nowNanos;
     isFlushing = true;
     isUrgent = hasUrgentWork;
-    // Frames that miss their sync cost a commit another two flushes, which pacing makes rare.
-    sendDeadlineNanos = nowNanos + Math.max(URGENT_SYNC_WAIT_NANOS, getRegularIntervalNanos() / 2);
+    awaitsSync = true;
     hasUrgentWork = false;
     hasUnpacedWork = false;
     boolean isRegular = isRegularFlushDue(nowNanos);
@@ -177,7 +177,7 @@ final class FlushPacer {
 
   /** Lets the running flush send its frames at once, since no urgent reply needs its sync. */
   void skipSyncWait() {
-    sendDeadlineNanos = flushStartNanos;
+    awaitsSync = false;
   }
 
   /**
@@ -191,7 +191,7 @@ final class FlushPacer {
   }
 
   void finishFlush(int frameCount) {
-    long periodNanos = computePeriodNanos(frameCount);
+    periodNanos = computePeriodNanos(frameCount);
     allowedNanos = flushStartNanos + periodNanos;
     if (isUrgent && periodNanos > 0) {
       // A follower that flushed with its leader would hold each entry for most of a period.
@@ -211,18 +211,20 @@ final class FlushPacer {
   /** Returns the time from the running flush to the next. A backlog counts as an interval. */
   private long computePeriodNanos(int frameCount) {
     long pacedNanos = isUrgent ? Math.max(intervalNanos, loadIntervalNanos) : intervalNanos;
-    long periodNanos =
+    long nanos =
         Math.max(
             Math.min(pacedNanos / URGENT_FLUSHES_PER_INTERVAL, MAX_URGENT_INTERVAL_NANOS),
             Math.min(backlogNanos / URGENT_FLUSHES_PER_INTERVAL, 2 * MAX_URGENT_INTERVAL_NANOS));
-    return Math.max(periodNanos, computeFrameIntervalNanos(frameCount));
+    return Math.max(nanos, computeFrameIntervalNanos(frameCount));
   }
 
-  /** A decision's write waits no longer for a regular flush's sync than for an urgent one's. */
+  /**
+   * Frames that miss their sync cost further frames, or a commit another two flushes. With a
+   * decision's write they wait for one period, and a write that arrives meanwhile joins them.
+   */
   private long computeSendDeadlineNanos() {
-    return hasUrgentWork || isUrgent
-        ? Math.min(sendDeadlineNanos, flushStartNanos + URGENT_SYNC_WAIT_NANOS)
-        : sendDeadlineNanos;
+    long waitNanos = hasUrgentWork || isUrgent ? periodNanos : getRegularIntervalNanos() / 2;
+    return flushStartNanos + (awaitsSync ? Math.max(MIN_SYNC_WAIT_NANOS, waitNanos) : 0);
   }
 
   /** Returns the time from {@code nanos} to the next multiple of a period in cluster time. */

@@ -446,8 +446,10 @@ final class ShardContext implements PartitionHost, ServingHost {
   }
 
   /** Sends a message that need not stay in order with those of flushes. */
-  void sendImmediately(int peerId, PeerChannel channel, Consumer<ByteWriter> bodyWriter) {
-    network.sendImmediately(peerId, channel, bodyWriter, createStamp());
+  void sendUnpaced(int peerId, PeerChannel channel, Consumer<ByteWriter> bodyWriter) {
+    if (!replication.tryAddToUrgentFlush(peerId, channel, bodyWriter)) {
+      network.sendImmediately(peerId, channel, bodyWriter, createStamp());
+    }
   }
 
   private MetadataStamp createStamp() {

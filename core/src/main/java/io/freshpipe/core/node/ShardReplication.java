@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -35,6 +36,9 @@ import java.util.random.RandomGenerator;
 final class ShardReplication implements RaftHost {
   /** A flush is cheap beside this much data, and a backfill's rate depends on its round trip. */
   private static final int UNPACED_BATCH_BYTES = 128 << 10;
+
+  /** Just above the load at which the pacing interval is longest. */
+  private static final double BUSY_LOAD = 0.7;
 
   private static final long NO_FLUSH = Long.MIN_VALUE;
 
@@ -59,6 +63,9 @@ final class ShardReplication implements RaftHost {
   private final List<Long> unsyncedFrameNanos = new ArrayList<>();
   private final List<Long> syncedFrameNanos = new ArrayList<>();
   private boolean canFollowersCommit;
+  // When the last two WAL batches with a decision's entry were submitted.
+  private long lastUrgentSyncNanos = Long.MIN_VALUE;
+  private long previousUrgentSyncNanos = Long.MIN_VALUE;
   private long urgentFlushNanos = NO_FLUSH;
 
   ShardReplication(NodeServices services, NodeRuntime runtime, PeerNetwork network) {
@@ -190,6 +197,20 @@ final class ShardReplication implements RaftHost {
     pacer.requestUrgentFlush();
   }
 
+  /**
+   * Adds a message to the next urgent flush, and returns true, if the loop is short of time and
+   * decisions cause such flushes anyway. A frame of its own would add to the overload.
+   */
+  boolean tryAddToUrgentFlush(int peerId, PeerChannel channel, Consumer<ByteWriter> bodyWriter) {
+    if (loopLoad.getLoad() < BUSY_LOAD
+        || previousUrgentSyncNanos < getNowNanos() - 3 * FlushPacer.MAX_URGENT_INTERVAL_NANOS) {
+      return false;
+    }
+    bodyWriter.accept(network.beginMessage(peerId, channel));
+    pacer.requestUrgentFlush();
+    return true;
+  }
+
   DecisionMetrics getDecisionMetrics() {
     return metrics;
   }
@@ -308,6 +329,8 @@ final class ShardReplication implements RaftHost {
 
   private void observeUrgentSync() {
     long submittedNanos = getNowNanos();
+    previousUrgentSyncNanos = lastUrgentSyncNanos;
+    lastUrgentSyncNanos = submittedNanos;
     List<Long> frameNanos = List.copyOf(unsyncedFrameNanos);
     unsyncedFrameNanos.clear();
     wal.runWhenDurable(

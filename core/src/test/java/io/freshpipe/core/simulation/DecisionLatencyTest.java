@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadOptions;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -48,8 +51,37 @@ final class DecisionLatencyTest {
 
     List<Long> latencies = measureLatencies();
 
-    assertThat(latencies.get(DECISION_COUNT / 2)).isLessThan(22 * MILLISECOND);
-    assertThat(latencies.get(DECISION_COUNT * 99 / 100)).isLessThan(30 * MILLISECOND);
+    assertThat(latencies.get(DECISION_COUNT / 2)).isLessThan(25 * MILLISECOND);
+    assertThat(latencies.get(DECISION_COUNT * 99 / 100)).isLessThan(33 * MILLISECOND);
+  }
+
+  @Test
+  void replyThatMissedItsFramesFollowsItsSync() {
+    setExtraDiskMillis(List.of(1, 2, 3), 20);
+
+    assertThat(measureLatencies().get(DECISION_COUNT / 2)).isLessThan(38 * MILLISECOND);
+  }
+
+  @Test
+  void syncsAndPollsAddFewFramesToThoseOfTheFlushes() {
+    setExtraDiskMillis(List.of(1, 2, 3), 5);
+    SimulatedProcess process = nodes.cluster.findProcess(1);
+    List<Response> responses = new ArrayList<>();
+    byte[] key = DirectedCluster.findKey(0, 12).getBytes(StandardCharsets.UTF_8);
+    Request read = new Request.Read(1, 0, "card", 1, key, 0, true, 50);
+    for (int i = 0; i < 250; i++) {
+      nodes.timeline.schedule(
+          (20 + 2 * i) * MILLISECOND, () -> process.submitRequests(List.of(read), responses::add));
+    }
+    long startNanos = nodes.timeline.getNowNanos();
+    long startCount = process.getNode().collectMetrics().sentFrameCount();
+
+    measureLatencies();
+
+    long flushCount = (nodes.timeline.getNowNanos() - startNanos) / (10 * MILLISECOND);
+    assertThat(process.getNode().collectMetrics().sentFrameCount() - startCount)
+        .isLessThan(2 * flushCount * 5 / 4);
+    assertThat(responses).hasSize(250).allMatch(Response.Context.class::isInstance);
   }
 
   @Test
