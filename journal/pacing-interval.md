@@ -82,6 +82,8 @@ An urgent flush every 5 ms instead of 10 would gain about 4 ms by calculation, b
 Afterwards, on twelve machines, the median was 51 ms, a node sent as many packets to clients as it received, and hedges won for 7% of the decisions instead of 10%.
 The machines differed, so this is not the changes' own gain. **The target of 0.1% is missed:** 4 to 6% were late in the calmest 20 s, and 21% in all, beside two nodes that lost 1.4 and 0.7 of their cores to the hypervisor.
 
+[The chain of a decision](decision-chain.md) continues this.
+
 | next step | why |
 | --- | --- |
 | Time each wait of the chain on the node. | The figures above are counted, not measured. |
