@@ -32,6 +32,9 @@ final class Election {
   /** A voter whose pre-votes go on for this long beside a live leader has lost its link to it. */
   private static final long CUT_LINK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A leader that is heard more often runs, even if a firewall refuses connections to it. */
+  private static final long MIN_EXIT_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
   private final RaftHost host;
   private final GroupStorage storage;
   private final RaftLog log;
@@ -45,6 +48,9 @@ final class Election {
   private int unsyncedVoteCount;
   private @Nullable Membership forcedMembership;
   private boolean isLeaderSlow;
+  private int leaderId = NodeAddress.NO_NODE;
+  // When the leader's last frame arrived, plus the time for which it may hold the next one back.
+  private long leaderSilenceStartNanos;
   // The first and last of the latest series of pre-votes that arrived beside a live leader.
   private long firstPreVoteNanos;
   private long lastPreVoteNanos;
@@ -90,7 +96,9 @@ final class Election {
 
   void onLeaderContact(FrameStamp stamp) {
     long pacingNanos = host.getHeartbeats().getLink(stamp.senderId()).getPeerPacingNanos();
-    timer.startElectionTimeout(stamp.receivedNanos() + pacingNanos);
+    leaderId = stamp.senderId();
+    leaderSilenceStartNanos = stamp.receivedNanos() + pacingNanos;
+    timer.startElectionTimeout(leaderSilenceStartNanos);
     isLeaderSlow = stamp.computeRoundTripNanos() > SLOW_LEADER_NANOS + pacingNanos;
     if (!isLeaderSlow && !isPeerCutOff(stamp.receivedNanos())) {
       cancelCampaign();
@@ -98,6 +106,7 @@ final class Election {
   }
 
   void onLeaderFound() {
+    leaderId = NodeAddress.NO_NODE;
     timer.resetBackoff();
     isLeaderSlow = false;
     firstPreVoteNanos = lastPreVoteNanos;
@@ -134,6 +143,7 @@ final class Election {
    * replica must not be the leader.
    */
   void onTick(long nowNanos) {
+    detectLeaderExit(nowNanos);
     if (unsyncedVoteCount > 0) {
       return;
     }
@@ -167,6 +177,7 @@ final class Election {
 
   void onVoteRequest(VoteRequest request, FrameStamp stamp) {
     int candidateId = stamp.senderId();
+    detectLeaderExit(stamp.receivedNanos());
     if (request.preVote()
         && log.getMembership().isVoter(candidateId)
         && roles.hasLiveLeader(stamp.receivedNanos())) {
@@ -224,6 +235,18 @@ final class Election {
       return;
     }
     addGrant(campaign, voterId);
+  }
+
+  /** A machine that refuses connections has no process, so the election timeout ends at once. */
+  private void detectLeaderExit(long nowNanos) {
+    if (leaderId != NodeAddress.NO_NODE
+        && host.getHeartbeats().computeSilenceEndNanos(nowNanos) - leaderSilenceStartNanos
+            > MIN_EXIT_SILENCE_NANOS
+        && roles.hasLiveLeader(nowNanos)
+        && host.isRefusingConnections(leaderId)) {
+      roles.clearRole();
+      timer.endElectionTimeout(nowNanos);
+    }
   }
 
   private void addGrant(Campaign campaign, int voterId) {

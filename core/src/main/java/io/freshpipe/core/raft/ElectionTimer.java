@@ -34,6 +34,11 @@ final class ElectionTimer {
     isStaggerPending = true;
   }
 
+  /** Leaves only the stagger. */
+  void endElectionTimeout(long nowNanos) {
+    deadlineNanos = Math.min(deadlineNanos, nowNanos);
+  }
+
   /** Allows for a peer's sync of a vote. A peer whose disk is far slower is not awaited. */
   void extendBySyncTime() {
     deadlineNanos +=
