@@ -38,6 +38,11 @@ On twelve machines, nine leaderships reached one node together, a second before 
 
 So `LeadershipSlowStart` returns one leadership, and twice as many every 2 s. A leadership also no longer moves to its second choice just because it ranks higher.
 
+## Noise
+
+Twelve eight-core machines at their limit made 441 transfers in 70 s, although every loop was 80 to 97% busy. A load is a mean of half a second, so some peer was always briefly under 80% and 20 points less busy.
+Each transfer costs every client one refused position. A node now reports the higher of its load and a mean of 4 s, and compares the lower with its peers'.
+
 ## What failed
 
 The first version let a transfer to a more preferred voter ignore the capacity. A slow disk's leaderships were spread over both peers, and 2 s later half of them moved again, to the second in rank.

@@ -138,3 +138,10 @@ about 50 ms in a quiet second. What is left is CPU: in an earlier run, a feeder'
 In that run, 105 of 216,000 decisions were late, in two stalls of about 100 ms while only one index copy served. A read
 then has no replica to hedge to.
 
+
+## A crashed process
+
+A decision with `write` has 100 ms, so all of a crashed leader's were late for the half second of its election: about 500 on three nodes. But its machine refuses connections at once.
+A follower that gets such a refusal, and has not heard the leader for 60 ms, now ends its election timeout. Only the stagger remains. In `LeaderExitTest`, a write at the crash takes 198 ms.
+The silence is needed since a firewall can refuse one direction of a link. A lost machine refuses nothing, and takes as long as before.
+The first version counted the stagger from each follower's own detection, so a saturated node won some elections. With 200 ms on every link it also needed a second term, so it is off there.

@@ -33,7 +33,7 @@ final class Election {
   private static final long CUT_LINK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A leader that is heard more often runs, even if a firewall refuses connections to it. */
-  private static final long MIN_EXIT_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final long MIN_EXIT_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
   private final RaftHost host;
   private final GroupStorage storage;
@@ -237,15 +237,19 @@ final class Election {
     addGrant(campaign, voterId);
   }
 
-  /** A machine that refuses connections has no process, so the election timeout ends at once. */
+  /**
+   * A machine that refuses connections has no process, so the election timeout ends early, at about
+   * the same time for all followers. On a slow network, that would gain little.
+   */
   private void detectLeaderExit(long nowNanos) {
     if (leaderId != NodeAddress.NO_NODE
         && host.getHeartbeats().computeSilenceEndNanos(nowNanos) - leaderSilenceStartNanos
             > MIN_EXIT_SILENCE_NANOS
         && roles.hasLiveLeader(nowNanos)
+        && host.getHeartbeats().computeTimeoutExtensionNanos() == 0
         && host.isRefusingConnections(leaderId)) {
       roles.clearRole();
-      timer.endElectionTimeout(nowNanos);
+      timer.endElectionTimeout(leaderSilenceStartNanos + MIN_EXIT_SILENCE_NANOS);
     }
   }
 

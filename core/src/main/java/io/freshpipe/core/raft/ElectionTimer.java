@@ -34,9 +34,9 @@ final class ElectionTimer {
     isStaggerPending = true;
   }
 
-  /** Leaves only the stagger. */
-  void endElectionTimeout(long nowNanos) {
-    deadlineNanos = Math.min(deadlineNanos, nowNanos);
+  /** Leaves only the stagger after {@code endNanos}. */
+  void endElectionTimeout(long endNanos) {
+    deadlineNanos = Math.min(deadlineNanos, endNanos);
   }
 
   /** Allows for a peer's sync of a vote. A peer whose disk is far slower is not awaited. */

@@ -125,7 +125,7 @@ public final class Heartbeats {
 
   /** Returns whether another leadership may return to its preferred leader {@code peerId} now. */
   boolean allowsReturn(int peerId, long nowNanos) {
-    return getLink(peerId).returns.allowsReturn(capacity.getLoadPercent(), nowNanos);
+    return getLink(peerId).returns.allowsReturn(capacity.getSustainedPercent(), nowNanos);
   }
 
   /** Records that a group of this shard begins a transfer. */

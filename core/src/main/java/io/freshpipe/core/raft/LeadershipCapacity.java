@@ -24,6 +24,9 @@ final class LeadershipCapacity {
   /** An overloaded shard would give up all leaderships in this time, unless it recovers first. */
   private static final long SHEDDING_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** A busy loop's load varies by 20 points from second to second. */
+  private static final double SMOOTHING_NANOS = 4e9;
+
   private static final int REPLICAS_PER_GROUP = 3;
 
   /** Each survivor of three nodes must lead half of its replicas anyway. */
@@ -33,6 +36,8 @@ final class LeadershipCapacity {
   private int replicaCount;
   private int leaderCount;
   private int loadPercent;
+  private double meanLoadPercent;
+  private long previousTickNanos;
   private boolean isStalling;
   private long unsaturatedNanos;
   // Until then, slow lookups or the shard's own transfers show that it has no spare capacity.
@@ -57,12 +62,22 @@ final class LeadershipCapacity {
     loadPercent = (int) Math.round(100 * load);
   }
 
+  /** Returns the load that peers see. A rise counts at once, and a fall only if it lasts. */
   int getLoadPercent() {
-    return loadPercent;
+    return Math.max(loadPercent, (int) Math.round(meanLoadPercent));
+  }
+
+  /** Returns the load that this shard compares with a peer's. A rise counts only if it lasts. */
+  int getSustainedPercent() {
+    return Math.min(loadPercent, (int) Math.round(meanLoadPercent));
   }
 
   void onTick(boolean isStalling, long nowNanos) {
     this.isStalling = isStalling;
+    meanLoadPercent -=
+        (loadPercent - meanLoadPercent)
+            * Math.expm1((previousTickNanos - nowNanos) / SMOOTHING_NANOS);
+    previousTickNanos = nowNanos;
     unsaturatedNanos = isSaturated() ? unsaturatedNanos : nowNanos;
   }
 
@@ -70,13 +85,13 @@ final class LeadershipCapacity {
   boolean isBusierThan(int peerLoadPercent, long nowNanos) {
     return isSaturated()
         && nowNanos - unsaturatedNanos > MIN_SATURATION_NANOS
-        && peerLoadPercent < loadPercent - MIN_DIFFERENCE_PERCENT;
+        && peerLoadPercent < getSustainedPercent() - MIN_DIFFERENCE_PERCENT;
   }
 
   /** Returns whether a peer is near saturation, and far busier than this shard. */
   boolean isLessBusyThan(int peerLoadPercent) {
     return peerLoadPercent > SATURATED_PERCENT - MIN_DIFFERENCE_PERCENT
-        && peerLoadPercent > loadPercent + MIN_DIFFERENCE_PERCENT;
+        && peerLoadPercent > getSustainedPercent() + MIN_DIFFERENCE_PERCENT;
   }
 
   boolean isSaturated() {
@@ -89,7 +104,7 @@ final class LeadershipCapacity {
 
   /** Returns whether another leadership would be better off on most peers. */
   boolean isShortOfCpu() {
-    return isSaturated() || isStalling;
+    return isSaturated(getLoadPercent()) || isStalling;
   }
 
   void recordSlowLookup(long nowNanos) {

@@ -51,7 +51,9 @@ final class LeaderExitTest {
 
     assertThat(
             test.timeline.runUntil(
-                () -> getGroup(followerId).getLeaderId() != leaderId, 200 * MILLISECOND, MILLISECOND))
+                () -> getGroup(followerId).getLeaderId() != leaderId,
+                200 * MILLISECOND,
+                MILLISECOND))
         .as("the follower has lost its leader")
         .isFalse();
   }

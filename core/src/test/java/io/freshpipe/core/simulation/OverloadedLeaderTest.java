@@ -70,6 +70,22 @@ final class OverloadedLeaderTest {
   }
 
   @Test
+  void briefFallsOfEquallyBusyNodesMoveNoLeadership() {
+    try (DirectedCluster test = new DirectedCluster(3, PARTITION_COUNT)) {
+      test.timeline.runFor(5 * SECOND);
+      for (int round = 0; round < 4; round++) {
+        setLoopLoads(test, 0.95, 0.95, 0.95);
+        test.timeline.runFor(10 * SECOND);
+        setLoopLoads(test, 0.95, 0.55, 0.95);
+        test.timeline.runFor(SECOND);
+      }
+
+      assertThat(getTransferCounts(test, 1)).doesNotContainKey(TransferReason.OVERLOAD);
+      assertThat(getTransferCounts(test, 3)).doesNotContainKey(TransferReason.OVERLOAD);
+    }
+  }
+
+  @Test
   void leadershipsReturnFromBusyPeersInDoublingSteps() {
     try (DirectedCluster test = new DirectedCluster(3, PARTITION_COUNT)) {
       test.timeline.runFor(5 * SECOND);
