@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A loaded node sets the linger: it gets one frame just before each {@link AppendRound}, unless
  * those are further apart than {@code maxLinger}.
+ *
+ * <p>Decisions linger only for a busy node that gets several of the client's records in that time.
  */
 final class NodeQueues {
   // A longer linger is divided into rounds, so that a write to an idle node does not wait for it.
@@ -46,6 +48,7 @@ final class NodeQueues {
   private final CoreContext context;
   private final int targetNodeBytes;
   private final long maxLingerNanos;
+  private final long maxDecisionLingerNanos;
   private final Map<Integer, NodeQueue> queuesByNode = new HashMap<>();
   private final Deque<NodeQueue> readyQueues = new ArrayDeque<>();
   private final Scheduler.Timer roundTimer;
@@ -62,6 +65,8 @@ final class NodeQueues {
     // An entry is void once its writer's nodeQueue has changed.
     private final Deque<PartitionWriter> readyWriters = new ArrayDeque<>();
     private long lastFlushedAt = Scheduler.DISTANT_PAST;
+    private long lastAddedAt;
+    private long meanArrivalGapNanos = MAX_ROUND_TRIP_SAMPLE_NANOS;
     private long inFlightBytes;
     private boolean isFrameUnanswered;
     private boolean isReady;
@@ -85,8 +90,12 @@ final class NodeQueues {
     void addWriter(PartitionWriter writer) {
       if (!equals(writer.nodeQueue)) {
         writer.nodeQueue = this;
+        long now = context.scheduler().getNow();
+        meanArrivalGapNanos +=
+            (Math.min(now - lastAddedAt, MAX_ROUND_TRIP_SAMPLE_NANOS) - meanArrivalGapNanos) / 16;
+        lastAddedAt = now;
         if (readyWriters.isEmpty()) {
-          readySince = context.scheduler().getNow();
+          readySince = now;
         }
         // A full node is not flushed, so its void entries would accumulate.
         if (inFlightBytes < targetNodeBytes || !readyWriters.contains(writer)) {
@@ -165,9 +174,19 @@ final class NodeQueues {
       if (hasAppendRounds()) {
         return Math.min(computeAlignedTime(readySince), readySince + maxLingerNanos);
       }
+      if (maxDecisionLingerNanos > 0) {
+        return lastFlushedAt + computeDecisionLingerNanos();
+      }
       boolean awaitsAnswer = isFrameUnanswered && lingerNanos >= MIN_SELF_CLOCKED_LINGER_NANOS;
       return lastFlushedAt
           + Math.min(maxLingerNanos, (awaitsAnswer ? UNANSWERED_LINGER_FACTOR : 1) * lingerNanos);
+    }
+
+    private long computeDecisionLingerNanos() {
+      long nanos = Math.min(maxDecisionLingerNanos, smoothedRoundTripNanos / FRAMES_PER_ROUND_TRIP);
+      return meanArrivalGapNanos < nanos && !context.pool().getEndpoint(nodeId).isIdle(lastAddedAt)
+          ? nanos
+          : 0;
     }
 
     private void flush(long now) {
@@ -187,10 +206,11 @@ final class NodeQueues {
     }
   }
 
-  NodeQueues(CoreContext context, int targetNodeBytes, Duration maxLinger) {
+  NodeQueues(CoreContext context, WriteRouter.Profile profile, Duration maxLinger) {
     this.context = context;
-    this.targetNodeBytes = targetNodeBytes;
-    maxLingerNanos = maxLinger.toNanos();
+    targetNodeBytes = profile.targetNodeBytes();
+    maxLingerNanos = profile.isDecision() ? 0 : maxLinger.toNanos();
+    maxDecisionLingerNanos = profile.isDecision() ? maxLinger.toNanos() : 0;
     roundTimer = context.scheduler().createTimer(this::runRound);
   }
 

@@ -136,7 +136,7 @@ public final class RoutingCore {
     backfillWrites =
         new WriteRouter(context, WriteRouter.BACKFILL, encoder, lookupReads, config.maxLinger());
     decisionWrites =
-        new WriteRouter(context, WriteRouter.DECISION, encoder, lookupReads, Duration.ZERO);
+        new WriteRouter(context, WriteRouter.DECISION, encoder, lookupReads, config.maxLinger());
     selector = new ReplicaSelector(context, random, config.preferredNodeId(), config.zone());
   }
 

@@ -121,7 +121,7 @@ final class WriteRouter {
     this.context = context;
     this.profile = profile;
     this.encoder = encoder;
-    nodeQueues = new NodeQueues(context, profile.targetNodeBytes(), maxLinger);
+    nodeQueues = new NodeQueues(context, profile, maxLinger);
     lateDecisionOrder = new LateDecisionOrder(context, this::routeBatch);
     shedRecords = new ShedRecords(context, this::findLeaderId, this::routeBatch);
     evictionTimer = context.scheduler().createTimer(this::runEviction);

@@ -15,6 +15,7 @@ import io.freshpipe.protocol.record.RecordCursor;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -104,6 +105,21 @@ class DecisionAdmissionTest {
         .allMatch(decision -> decision.getStatus() == ReadStatus.FRESH)
         .noneMatch(decision -> decision.results().get(0).beforeWrite())
         .noneMatch(decision -> decision.write().isAcknowledged());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0.5, 0.65", "80, 0.95, 1.05"})
+  void onlyABusyClientsDecisionsShareFramesToABusyNode(
+      int clientCount, double minFrameCount, double maxFrameCount) {
+    startClients(clientCount);
+    runLoad(CAPACITY * 6 / 10, 1);
+    Arrays.fill(cluster.writeFrameCounts, 0);
+
+    double timelyCount = runLoad(CAPACITY * 6 / 10, 1);
+
+    assertThat(timelyCount).isGreaterThan(0.97 * CAPACITY * 6 / 10);
+    assertThat(Arrays.stream(cluster.writeFrameCounts).sum() / timelyCount)
+        .isBetween(minFrameCount, maxFrameCount);
   }
 
   @Test
