@@ -28,6 +28,18 @@ So the limit of this design is about 6 µs. The table of the benchmark shows whe
 The loops took 3 µs a read, and the read then took 3 µs less. A miss takes 220 ns alone and 25 ns among many here, but one read already overlaps its three lookups, and the loops' own code is cold.
 The thirtieth read of a batch was only a tenth faster than the fourth, so batches do not warm the code either. The code was removed.
 
+**Sending all reads of a partition to its first replica** lowered the rows' part of a read by 27% in the benchmark, since only that replica then caches and folds them. A cluster showed no gain, so the client is unchanged.
+These are three alternated runs of 20 s, on six cores and 600,000 events of history. Two other clusters ran on the same machine, and no run held its load.
+
+| load | routing | nodes' cores | slowest replay | decisions not fresh | context age p99.9, ms |
+| --- | --- | --- | --- | --- | --- |
+| factor 10 | as it is | 4.83; 4.94; 4.90 | 4.1x; 4.2x; 3.3x | 6.5%; 2.3%; 11.3% | |
+| | first replica | 4.81; 4.94; 4.82 | 4.4x; 3.6x; 3.4x | 1.3%; 8.4%; 14.1% | |
+| factor 7, `--decide` | as it is | 4.69; 4.53; 4.77 | 4.7x; 4.7x; 4.2x | 0; 0; 0 | 62; 55; 72 |
+| | first replica | 4.50; 4.76; 4.80 | 4.6x; 4.5x; 4.6x | 0; 0.1%; 0 | 55; none; 63 |
+
+With `--decide`, only the replays miss their target. At factor 10, the clients sent more hedges than there were decisions, which also undoes such routing.
+
 **Never keeping a row decoded** made the benchmark's reads about a fifth slower.
 
 ## Changes

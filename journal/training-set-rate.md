@@ -49,4 +49,6 @@ The outputs are equal in every value, and in order. DuckDB now gets a thread and
 ## What remains
 
 The nodes' profile is flat: no method has over 5%. They idle while the command joins and sorts, and for the 2.5 s in which it loads its classes.
+A set of 40,000 rows takes 5.7 s, so 1.2 million cannot reach 200,000 rows/s until that fixed cost falls. Loading DuckDB's library is 0.5 s of it.
+Beside two saturated clusters on one machine, six runs of the `bulk` drill had 67,000 to 80,000 rows/s.
 Distributing the encoded rows into time ranges, and joining each in memory, would replace half of that last stage, but needs a Parquet writer that appends ranges.
