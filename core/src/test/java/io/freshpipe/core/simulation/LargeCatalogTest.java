@@ -7,6 +7,7 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ReplayQueue;
 import io.freshpipe.core.feature.ProgramCompiler;
+import io.freshpipe.core.pipeline.GroupCombiner;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewEntry;
@@ -93,6 +94,11 @@ class LargeCatalogTest {
     test.applyPipeline(
         1, "views: {" + repeatEntry("view_#: {version: 1, " + FEATURES + "}", 300) + "}");
     test.waitUntil(() -> getCatalog().views().stream().allMatch(LargeCatalogTest::isReady));
+    // The combination of the views' groups has its own traffic.
+    test.waitUntil(
+        () ->
+            getCatalog().regrouping() == null
+                && GroupCombiner.planCombination(getCatalog()) == null);
 
     long largeCatalogBytes = measureApplyBytes("last");
 
