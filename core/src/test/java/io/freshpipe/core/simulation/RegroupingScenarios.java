@@ -11,17 +11,9 @@ import java.util.stream.Stream;
 final class RegroupingScenarios {
   private static final int SMALL_VIEW_COUNT = 10;
   private static final List<String> COMBINED_FUNCTIONS =
-      List.of(
-          "count",
-          "count_distinct",
-          "sum",
-          "avg",
-          "stddev",
-          "min",
-          "max",
-          "first",
-          "last",
-          "last_n");
+      SimulatedPipeline.FUNCTIONS.stream()
+          .filter(function -> !List.of("quantile", "top_k").contains(function))
+          .toList();
 
   private RegroupingScenarios() {}
 

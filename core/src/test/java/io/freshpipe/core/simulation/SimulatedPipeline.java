@@ -56,7 +56,7 @@ final class SimulatedPipeline {
   private static final List<String> PING_FIELDS =
       Stream.concat(Stream.of("amount", "card", "tier"), ADDED_FIELDS.stream()).toList();
   private static final List<String> NUMERIC_FUNCTIONS = List.of("sum", "avg", "stddev", "quantile");
-  private static final List<String> FUNCTIONS =
+  static final List<String> FUNCTIONS =
       List.of(
           "count",
           "count_distinct",
