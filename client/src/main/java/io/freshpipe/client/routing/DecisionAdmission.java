@@ -59,6 +59,7 @@ final class DecisionAdmission {
   private static final int SHED_SAMPLE_COUNT = 128;
 
   private final ConnectionPool pool;
+  private final ZoneDistances distances;
   private final Map<Integer, Long> nextTrialsByPartition = new HashMap<>();
   private final NodeTable<NodeLimit> limitsByNode = new NodeTable<>(nodeId -> new NodeLimit());
 
@@ -68,6 +69,7 @@ final class DecisionAdmission {
     // The records of running decisions, and the unanswered positions of ended ones.
     int pendingCount;
     int expiredCount;
+    final RecentMinimum roundTrips = new RecentMinimum(MIN_STANDING_NANOS / 2);
     // The latest consecutive late positions.
     boolean isLate;
     long firstLateSentAt;
@@ -111,7 +113,8 @@ final class DecisionAdmission {
     }
   }
 
-  DecisionAdmission(ConnectionPool pool) {
+  DecisionAdmission(ConnectionPool pool, ZoneDistances distances) {
+    this.distances = distances;
     this.pool = pool;
   }
 
@@ -182,12 +185,15 @@ final class DecisionAdmission {
    */
   void recordPosition(int nodeId, boolean isShed, long sentAt, long timeoutNanos, long now) {
     NodeLimit node = getLimit(nodeId);
-    long deadlineNanos = Math.min(MAX_DEADLINE_NANOS, timeoutNanos);
-    long roundTripNanos = isShed ? Math.max(now - sentAt, deadlineNanos) : now - sentAt;
+    node.roundTrips.addSample(now - sentAt, now);
+    long distanceNanos = estimateDistanceNanos(nodeId, node.roundTrips.getValue());
+    long deadlineNanos = Math.min(MAX_DEADLINE_NANOS, timeoutNanos - distanceNanos);
+    long waitNanos = now - sentAt - distanceNanos;
+    long roundTripNanos = isShed ? Math.max(waitNanos, deadlineNanos) : waitNanos;
     boolean isLate = roundTripNanos >= deadlineNanos;
     boolean isCongested =
         isShed
-            || node.getQueueLength() >= LONG_QUEUE_COUNT
+            || node.getQueueLength() * (waitNanos + 1) >= LONG_QUEUE_COUNT * (now - sentAt + 1)
             || pool.getEndpoint(nodeId).isSaturated(now);
     if (now < node.endsAt) {
       if (sentAt >= node.startedAt) {
@@ -210,10 +216,21 @@ final class DecisionAdmission {
     } else if (isCongested && node.isQueueLasting(sentAt, timeoutNanos, now)) {
       // Little's law gives the queue length for a round trip at the node's present rate.
       double rate = (node.lateCount + 1.0) / Math.max(1, now - node.firstLateAnsweredAt);
-      node.startLimit(Math.max(1, rate * INITIAL_SHARE * deadlineNanos), now);
+      node.startLimit(Math.max(1, rate * (distanceNanos + INITIAL_SHARE * deadlineNanos)), now);
     } else {
       node.lateCount++;
     }
+  }
+
+  /**
+   * Returns the part of a round trip that no limit can shorten. If even the shortest is as long as
+   * that to the farthest region, the position's request or its commit crosses that link.
+   */
+  private long estimateDistanceNanos(int nodeId, long minRoundTripNanos) {
+    long maxNanos = distances.getMaxDistanceNanos();
+    return minRoundTripNanos < maxNanos
+        ? 0
+        : Math.min(minRoundTripNanos, maxNanos + distances.getDistanceNanos(nodeId));
   }
 
   private NodeLimit getLimit(int nodeId) {

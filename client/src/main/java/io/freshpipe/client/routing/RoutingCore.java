@@ -113,6 +113,7 @@ public final class RoutingCore {
     preferredNodeId = config.preferredNodeId();
     pool = new ConnectionPool(scheduler, transport, config.blockedNodes(), counters);
     routing = new RoutingCache(scheduler, pool, random, config.bootstrapAddresses());
+    ZoneDistances distances = new ZoneDistances(routing);
     context =
         new CoreContext(
             scheduler,
@@ -121,9 +122,9 @@ public final class RoutingCore {
             counters,
             new DeliveredAnswers(),
             new DeliveryOrder(),
-            new RemoteClocks(scheduler, pool, new ZoneDistances(routing)),
+            new RemoteClocks(scheduler, pool, distances),
             new AttemptBudget(),
-            new DecisionAdmission(pool),
+            new DecisionAdmission(pool, distances),
             new OffsetChecker(scheduler, pool, routing));
     encoder = new EventEncoder(routing::findTable, routing::getClusterTimeMillis);
     LookupReads lookupReads = new LookupReads(context, this::read, random, config.maxLinger());

@@ -36,14 +36,12 @@ final class ZoneDistances {
 
   private static final class Zone {
     List<Integer> nodeIds = new ArrayList<>();
-    long windowMinNanos = Long.MAX_VALUE;
-    long previousMinNanos = Long.MAX_VALUE;
-    long windowEndsAt = Scheduler.DISTANT_PAST;
+    final RecentMinimum roundTrips = new RecentMinimum(WINDOW_NANOS);
     long sampledAt = Scheduler.DISTANT_PAST;
     long distanceNanos;
 
     long getMinNanos() {
-      return Math.min(windowMinNanos, previousMinNanos);
+      return roundTrips.getValue();
     }
   }
 
@@ -76,12 +74,7 @@ final class ZoneDistances {
     }
     Zone zone = zonesByNode.get(nodeId);
     long oldMinNanos = zone.getMinNanos();
-    if (now >= zone.windowEndsAt) {
-      zone.previousMinNanos = zone.windowMinNanos;
-      zone.windowMinNanos = Long.MAX_VALUE;
-      zone.windowEndsAt = now + WINDOW_NANOS;
-    }
-    zone.windowMinNanos = Math.min(zone.windowMinNanos, nanos);
+    zone.roundTrips.addSample(nanos, now);
     zone.sampledAt = now;
     if (zone.getMinNanos() != oldMinNanos) {
       computeDistances();

@@ -187,8 +187,17 @@ final class RegionsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"east-1, 5", "west, 5", "west, 900", "west, 5000"})
-  void sessionReadsStayInTheClientsRegion(String zone, int gapMillis) {
+  @CsvSource({
+    "east-1, 5, 0",
+    "east-1, 5, 0.75",
+    "west, 5, 0",
+    "west, 5, 0.6",
+    "west, 5, 0.75",
+    "west, 900, 0",
+    "west, 5000, 0"
+  })
+  void sessionReadsStayInTheClientsRegion(String zone, int gapMillis, double loopLoad) {
+    Regions.ZONES.forEach(each -> setLoopLoad(each, loopLoad));
     SimulatedClient client = connectClient(zone);
     measureReads(client, 24, 50);
 
@@ -205,6 +214,15 @@ final class RegionsTest {
   }
 
   @Test
+  void replicaOnAnotherContinentDoesNotSeemToLag() {
+    nodes.cluster.getNetwork().setDistances(link -> 2 * Regions.getDelayNanos(link));
+    SimulatedClient client = connectClient(WEST);
+    measureReads(client, 24, 50);
+
+    assertThat(measureReads(client, 200, 5)).allMatch(read -> read.nanos() < 5 * MILLISECOND);
+  }
+
+  @Test
   void farReadUsesAnotherRegionsClockIfItsZoneHasNoOther() {
     SimulatedClient client = connectClient(WEST);
     measureReads(client, 24, 50);
@@ -212,7 +230,10 @@ final class RegionsTest {
     nodes.cluster.findProcess(6).pause();
 
     assertThat(measureReads(client, 100, 20))
-        .allMatch(read -> read.result().status() == ReadStatus.FRESH);
+        .allMatch(read -> read.result().status() == ReadStatus.FRESH)
+        .filteredOn(read -> read.result().nodeId() == 3)
+        .hasSizeGreaterThan(25)
+        .allSatisfy(read -> assertThat(read.nanos()).isLessThan(80 * MILLISECOND));
   }
 
   @ParameterizedTest
@@ -261,6 +282,19 @@ final class RegionsTest {
                     .isEqualTo(1L));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {EAST_2, WEST})
+  void busyClientShedsNoDecisionForTheDistanceOfItsCommit(String zone) {
+    SimulatedClient client = connectClient(zone);
+    measureDecisions(client);
+    listNodes(EAST_1).forEach(id -> nodes.cluster.getMachines().get(id - 1).killProcess());
+    waitForLeaders(EAST_2);
+    nodes.cluster.getMachines().forEach(machine -> machine.setExtraDiskNanos(20 * MILLISECOND));
+    measureDecisions(client);
+
+    assertThat(measureDecisions(client, 2000, 1).getLast()).isGreaterThan(100 * MILLISECOND);
+  }
+
   @Test
   void isolatedRegionRefusesItsClientsReads() {
     SimulatedClient client = connectClient(WEST);
@@ -285,9 +319,11 @@ final class RegionsTest {
       writePayments(client, 1000);
       nodes.timeline.runFor(SECOND);
     }
+    nodes.timeline.runFor(5 * SECOND);
     long sealCopyCount = countOpenedPeerFiles();
 
-    nodes.applyPipeline(1, SimulatedPipeline.createFile("card", 2));
+    nodes.runCommand(
+        1, new AdminCommand.Apply(SimulatedPipeline.createFile("card", 2), 2000, true, false));
     nodes.waitUntilReady("card", 2);
 
     assertThat(List.of(sealCopyCount, countOpenedPeerFiles() - sealCopyCount))
@@ -378,13 +414,17 @@ final class RegionsTest {
             client.getCore().read(List.of(readCard(++eventCount)), ReadOptions.DEFAULT, reply));
   }
 
-  /** Returns the sorted durations of decisions, each of which must get its position. */
   private List<Long> measureDecisions(SimulatedClient client) {
+    return measureDecisions(client, 200, 7);
+  }
+
+  /** Returns the sorted durations of decisions, each of which must get its position. */
+  private List<Long> measureDecisions(SimulatedClient client, int count, int gapMillis) {
     List<Timed> decisions =
         measureCalls(
             client,
-            200,
-            7,
+            count,
+            gapMillis,
             reply ->
                 client
                     .getCore()
