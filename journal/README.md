@@ -67,6 +67,7 @@ Each entry records one decision or measurement as it was made: the problem, the 
 - [Write relays](write-relays.md)
 - [The cost of a live event](live-path.md)
 - [Deciding on an event](deciding-on-an-event.md)
+- [A decision whose leader stalls](stalled-leader.md)
 
 ## Reads and clients
 

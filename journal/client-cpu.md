@@ -58,3 +58,36 @@ So [fewer frames](attempt-budget.md) are the main saving.
 
 In `ManyClientsModel`, lookups of nodes in hash maps were 23% of the routing core's time, and a chain of comparators repeated them. A table by node id, and one number for a replica's order, lowered a decision from 18.7 to 15.5 KB of allocation,
 with the fake nodes' share. Its time fell by about a tenth, on a machine whose noise was as large. What remains is spread: no method allocates over 11%.
+
+## The whole generator
+
+At load factor 6 with one producer and one decision client, whose rates are about those of each client at factor 24, the generator took 1.59 cores.
+
+| threads | share | most of it |
+| --- | --- | --- |
+| Clients | 38% | A fifth is system calls. No method of the client has over 3%. |
+| Checker | 30% | The oracle for sampled keys, cache misses, and the relocation of their objects. |
+| Collector | 18% | The sampled answers and events, which live for 2 s or more. |
+| Drivers; measurements | 7%; 3% | |
+
+**The limit.** A loop that feeds one routing core with prepared frames takes 4.3 µs for a decision of three reads, and 0.9 µs for a batched event. At factor 24, that is 0.4 core, against about 2.4 for the clients' threads.
+The rest is system calls, and caches that are cold after each sleep of a millisecond, on ZGC's small pages. So fewer instructions gain little, and the target of 4 cores needs the checker and the collector to halve too. It is not met.
+
+| that loop, one run each | before | after |
+| --- | --- | --- |
+| Three reads: bytes allocated | 11,600 | 10,100 |
+| A decision with `write` on 100 nodes: bytes; µs | 28,600; 19.1 | 22,100; 13.9 |
+
+The times vary by a fifth between runs. A session's first sends were 22% of a decision's time: they now hang on the key's floor, which the read has looked up anyway. Maps that stay empty are no longer allocated.
+The checker indexes its sampled keys by array, boxes no offsets, and reuses an empty oracle state. Its gain was not measured.
+
+## A cold client
+
+In a new JVM on two CPUs, at 750 decisions a second, the slowest of the first 125 ms took this long:
+
+| | reads | with `write` |
+| --- | --- | --- |
+| Before | 77; 97; 59 ms | 316; 293; 316 |
+| With `ClientWarmUp` | 22; 42; 31 | 89; 113; 66 |
+
+`connect()` took 0.15 to 0.35 s longer. It also opens all connections, since 100 clients of 100 nodes otherwise start 10,000 TLS handshakes with their first decisions.

@@ -8,14 +8,14 @@ for each record, and `latest` reads after each late position. Also, a call's tim
 | question | chosen | rejected |
 | --- | --- | --- |
 | What is limited? | The records that wait for each leader (`DecisionAdmission`). A fraction of one admits the lowest ranks. | One limit for the client: a busy key's node would shed other keys' decisions. A rate: it does not bound the queue. |
-| What starts a limit? | A shed position. | A timeout: one partition with no quorum would limit its node's others, and shed decisions would not find a new leader. |
+| What starts a limit? | Late round trips that grow, or last for 300 ms, on a node that is saturated, sheds or has a long queue. | [One shed position](#a-limit-for-stalls-too). A timeout: one partition with no quorum would limit its node's others, and shed decisions would not find a new leader. |
 | When is a shed event sent? | Once its leader is not limited, at a rate that follows its spare load, or at once if the node is idle. After 10 s, or at half of the buffer, regardless. | At once: a batched event costs 45% of a decision, so twice the capacity would leave a quarter of it for decisions. |
 | How is a key's order kept? | An admitted decision takes its keys' held records into its batch. | Whole events: their other keys would pull in nearly all. |
-| What follows a shed position? | One attempt on a replica that is not saturated, within the budget. | A `latest` read, which costs more than the position. |
+| What follows a shed position? | An attempt on a replica that is not limited, within the budget. A `latest` read only while the write is unacknowledged. | Always a `latest` read, which costs more than the position. |
 
 Holding events borrows capacity from the time after a peak. An overload that lasts longer than the buffer leaves decisions only what the writes do not need.
 
-## The limit's control
+## The limit's first control
 
 | rule | timely decisions at twice the capacity, against the capacity |
 | --- | --- |
@@ -38,5 +38,26 @@ On a quiet machine, goodput fell to 57 to 80% for a moment, 2 to 4 s after a pau
 **Relying on the load alone failed.** A position that expires with its call can be one of a slow commit, so for a while it started no limit, and a limit ended below 70% load. Three nodes on two CPUs then had a goodput of 0.07:
 they reported less than saturation, and every shed position arrived after its deadline. Now 16 pending records of one client show an overload too. That gave 0.68 and 0.70, against 0.65 for the build that had 0.80 above; all three ran beside the test suite.
 
-**Open.** The target of 0.85 is not shown. With the default timeout of 1 s, a node sheds only after half a second, and goodput swings: 0.39 in one such run, with seconds near 0. After a pause of all nodes with two retries,
-90% were timely again after 2 to 3 s, with a later dip. On twelve machines, two of which lost much of their CPU time, a third of the failures were still refusals. The next step is to count refusals by their reason there.
+## A limit for stalls too
+
+A count by cause showed that the limit was the largest cause of failures where no overload lasted: 680,000 of 910,000 on twelve eight-core machines, whose nodes had shed 5,000.
+A burst of 100 to 300 ms shed a position, and the limit then refused decisions for a second or more.
+
+After a stall, each later request has a *shorter* round trip. In an overload it has a longer one. The limit now starts on that difference. The figures are timely decisions against the capacity of three fake nodes, in the second and third second of a peak.
+
+| rule | twice the capacity; four times; 80 clients |
+| --- | --- |
+| It starts once a position that was sent after a late one's return is late too, and then holds the mean round trip at 60 ms. | 0.61; 0; 0.30. The backlog was too long by then. |
+| It starts when late round trips grow, and counts the unanswered positions of ended decisions. | 0.53; 0.33; 0.49. Nodes shed from a queue of 10 ms, far below that target. |
+| It falls with each slow or shed position, and rises with the others. | 0.90; 0.52; 0.81. It ended at the first fast answer of a node whose load had not yet risen. |
+| **It ends only after 300 ms with no slow position, or 500 ms with no refusal.** | 0.92; 0.92; 0.86 |
+
+- **A silent leader** with 16 expired positions gets one record of each partition in 300 ms. Otherwise a pause of 1 s with two retries leaves three copies of each event in its sockets.
+- **A shed decision gets `latest` reads** if two replicas of each key have time. On three real nodes that shared two CPUs, those reads lowered the timely rate of a general overload from about 15,400 a second (five runs of 12,800 to 17,200, with varied gains) to 13,400 (one run). So they stop once a client sheds over 36%.
+
+## What failed
+
+The first real runs had a goodput of 0.31 and 0.47. The count of expired positions leaked: an answer that still awaited clock readings at its decision's end was added, and never removed.
+After a few overloads, the count alone exceeded any limit. The fake nodes' positions need no clocks, so they could not show it.
+
+Three nodes on one CPU were no use for tuning: they stalled for long enough to start elections.

@@ -37,5 +37,22 @@ Twelve simulated nodes each stall for 2% of the time, for 80 ms on average. A tr
 - **The client's part alone made real machines worse:** 27% late, against 10.5 and 21% on the same machines. Positions now expired at the nodes, and the client's limit took each expiry on a busy node for an overload.
 
 With the followers' commit, the nodes' other changes and the new limit, twelve quiet machines had 1.2% late, and 3.6% more that were fresh without a position. The limit still had [a leak](client-overload.md#what-failed) then.
+After that fix, another run had 0.38% late, and 1.6% without a position.
+
+## A leader that is slow, but not silent
+
+Over half of those late decisions were refused while they waited for the last acknowledgment, and the simulator showed one cause. A follower checked its poll only when a report arrived, and a busy partition then always has uncommitted entries. It polled again only for a silent leader.
+It now checks the same reports again after each commit. With paced simulated nodes whose links have 50 ms of delay for 3% of the time, the refused share fell from 1.03 to 0.22%.
+Nodes that each run for only 3 ms in 40, during 12% of the time, stayed at 4%. Two replicas of a partition are often affected at once there.
+
+## Results without a position
+
+A recorded history under kills, pauses and cuts had 163 acknowledged results that lacked `before_write` within 0.5 s of their first send. A temporary log of each reason showed only the [session rules](../docs/decisions.md#sessions):
+
+| case | count |
+| --- | --- |
+| A retry, whose session had meanwhile received a later result for the key, or which followed such a read in its own decision | 152 |
+| A retry over HTTP, whose position was below what its token had at its first known send | 6 |
+| A first send that was overtaken, or followed such a read | 5 |
 
 A fallback is no substitute for a position: concurrent payments can see the same count, and the event must be resent. So the benchmark reports their share beside the late one.
