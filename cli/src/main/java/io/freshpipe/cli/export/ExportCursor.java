@@ -18,23 +18,31 @@ import java.util.zip.CRC32C;
  *
  * @param time the cluster time at which the export began
  * @param offsets the last offset of each partition
+ * @param hasAllKeys false only for version 1, if its export took each event from its first key alone
  */
-record ExportCursor(int streamId, HistoryId historyId, long time, List<Long> offsets) {
+record ExportCursor(
+    int streamId, HistoryId historyId, long time, boolean hasAllKeys, List<Long> offsets) {
   private static final int VERSION = 2;
+
+  ExportCursor(int streamId, HistoryId historyId, long time, List<Long> offsets) {
+    this(streamId, historyId, time, true, offsets);
+  }
 
   /** Throws {@link CommandException} unless {@link #formatText} returned {@code text}. */
   static ExportCursor parseText(String text) {
     try {
       ByteReader input = new ByteReader(Base64.getUrlDecoder().decode(text));
-      if (input.readVarInt() == VERSION) {
+      int version = input.readVarInt();
+      if (version == 1 || version == VERSION) {
         ExportCursor cursor =
             new ExportCursor(
                 input.readVarInt(),
                 HistoryId.readFrom(input),
                 input.readVarLong(),
+                version == VERSION || input.readBoolean(),
                 input.readList(input::readVarLong));
         // The text ends in a checksum.
-        if (!cursor.offsets().isEmpty() && cursor.formatText().equals(text)) {
+        if (!cursor.offsets().isEmpty() && cursor.formatText(version).equals(text)) {
           return cursor;
         }
       }
@@ -45,12 +53,18 @@ record ExportCursor(int streamId, HistoryId historyId, long time, List<Long> off
   }
 
   String formatText() {
+    return formatText(VERSION);
+  }
+
+  private String formatText(int version) {
     ByteWriter output = new ByteWriter();
-    output.writeVarLong(VERSION);
+    output.writeVarLong(version);
     output.writeVarLong(streamId);
     historyId.writeTo(output);
     output.writeVarLong(time);
-
+    if (version == 1) {
+      output.writeBoolean(hasAllKeys);
+    }
     output.writeList(offsets, offset -> output.writeVarLong(offset));
     CRC32C checksum = new CRC32C();
     checksum.update(output.toByteArray());

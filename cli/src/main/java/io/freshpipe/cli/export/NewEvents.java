@@ -105,12 +105,21 @@ record NewEvents(ScanJob job, StreamSchema stream, ExportCursor previous, Export
                 .formatted(
                     PARTIAL_EVENTS,
                     stream.keys().stream()
-                        .map(
-                            key ->
-                                "(other.entity = %d AND other.key = copy.field_%d::VARCHAR)"
-                                    .formatted(key.entityId(), key.fieldIndex()))
+                        .map(this::formatKeyCondition)
                         .collect(Collectors.joining(" OR ")),
                     RecordTimes.RESEND_WINDOW_MILLIS));
+  }
+
+  /** Returns the condition that {@code other} is a copy under {@code key} that was exported. */
+  private String formatKeyCondition(StreamSchema.KeyBinding key) {
+    return "(other.entity = %d AND other.key = copy.field_%d::VARCHAR%s)"
+        .formatted(
+            key.entityId(),
+            key.fieldIndex(),
+            stream.keys().stream()
+                .limit(previous.hasAllKeys() ? 0 : stream.keys().indexOf(key))
+                .map(earlier -> " AND copy.partition_%d IS NULL".formatted(earlier.entityId()))
+                .collect(Collectors.joining()));
   }
 
   /**

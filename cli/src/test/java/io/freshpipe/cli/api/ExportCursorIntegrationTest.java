@@ -8,6 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Base64;
+import java.util.zip.CRC32C;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.message.HistoryId;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -76,6 +83,47 @@ class ExportCursorIntegrationTest extends SharedClusterTest {
     }
 
     assertThat(exportedIds).containsExactly("a", "b");
+  }
+
+  /** An incremental export of version 1 left an event to the one that saw it under its first key. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cursorOfVersionOneContinuesItsChain(boolean hasAllKeys) throws Exception {
+    String stream = "version_one_" + hasAllKeys;
+    createStream(stream);
+    try (FreshpipeClient client = connectClient()) {
+      EncodedEvent underFirstKey = encodeEvent(client, stream, "first");
+      EncodedEvent underSecondKey = encodeEvent(client, stream, "second");
+      writeEvent(client, underFirstKey.selectEntity("card"));
+      writeEvent(client, underSecondKey.selectEntity("device"));
+      String cursor = convertToVersionOne(exportEvents(stream, null), hasAllKeys);
+      exportedIds.clear();
+      writeEvent(client, underFirstKey);
+      writeEvent(client, underSecondKey);
+      writeEvent(client, encodeEvent(client, stream, "later"));
+
+      exportEvents(stream, exportEvents(stream, cursor));
+    }
+
+    assertThat(exportedIds)
+        .containsExactlyInAnyOrderElementsOf(
+            hasAllKeys ? List.of("later") : List.of("second", "later"));
+  }
+
+  private static String convertToVersionOne(String cursor, boolean hasAllKeys) {
+    ByteReader input = new ByteReader(Base64.getUrlDecoder().decode(cursor));
+    assertThat(input.readVarInt()).isEqualTo(2);
+    ByteWriter output = new ByteWriter();
+    output.writeVarLong(1);
+    output.writeVarLong(input.readVarInt());
+    HistoryId.readFrom(input).writeTo(output);
+    output.writeVarLong(input.readVarLong());
+    output.writeBoolean(hasAllKeys);
+    output.writeList(input.readList(input::readVarLong), offset -> output.writeVarLong(offset));
+    CRC32C checksum = new CRC32C();
+    checksum.update(output.toByteArray());
+    output.writeVarLong(checksum.getValue());
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(output.toByteArray());
   }
 
   @Test
