@@ -414,15 +414,17 @@ public final class EventBuilder {
         output.toByteArray());
   }
 
-  /** Returns the event that {@code awaiting} becomes with the copied {@code values}. */
-  EncodedEvent resolveReference(EncodedEvent awaiting, RecordCursor values) {
+  /**
+   * Returns the event that {@code awaiting} becomes with the copied {@code values}, or with nulls.
+   */
+  EncodedEvent resolveReference(EncodedEvent awaiting, @Nullable RecordCursor values) {
     RecordCursor own = RecordCursor.openRecord(awaiting.getRecords().get(0).bytes());
     begin(own.decodeEventId(), own.getTimeMillis());
     for (int i = 0; i < isPresent.length; i++) {
       setValue(i, ScalarValues.getField(own, i, schema.fields().get(i).type()));
     }
     List<StreamReference.Copy> copies = Objects.requireNonNull(schema.reference()).copies();
-    for (int i = 0; i < copies.size(); i++) {
+    for (int i = 0; values != null && i < copies.size(); i++) {
       int index = copies.get(i).fieldIndex();
       setValue(index, ScalarValues.getField(values, i, schema.fields().get(index).type()));
     }

@@ -112,6 +112,17 @@ public final class EventEncoder {
         hasAllFields ? layout : new EventLayout(getMapping(stream), OptionalLong.empty()));
   }
 
+  /** Returns the current encoding of {@code event} if that awaits its reference, or null. */
+  public @Nullable EncodedEvent findUnresolvedEncoding(EncodedEvent event) {
+    EncodedEvent current = event.getLookupValues() == null ? event : encodeByNames(event);
+    return isResolvable(current) ? current : null;
+  }
+
+  private boolean isResolvable(EncodedEvent event) {
+    return event.awaitsReference()
+        && event.matchesCatalog(Objects.requireNonNull(tableSupplier.get()).catalog());
+  }
+
   private EncodedEvent resolveReference(EncodedEvent event, LookupValues values) {
     String refusal = values.getRefusal();
     if (refusal != null) {
@@ -251,9 +262,16 @@ public final class EventEncoder {
 
   /**
    * Returns the records from which a decision takes its keys and request fields. For an invalid
-   * event, they have the fields that are valid, and must not be written.
+   * event, they have the fields that are valid, and must not be written. For one that awaits its
+   * reference, they lack the copied fields.
    */
   public List<EncodedEvent.KeyRecord> encodeValidFields(EncodedEvent event) {
+    if (isResolvable(event)) {
+      StreamSchema stream = Objects.requireNonNull(event.getLayout()).getSchema();
+      return newEventBuilder(getMapping(stream), OptionalLong.empty())
+          .resolveReference(event, null)
+          .getRecords();
+    }
     EncodedEvent.Input input = event.getError() == null ? null : event.getInput();
     StreamSchema schema = input == null ? null : findStream(input.stream());
     if (input == null || schema == null) {

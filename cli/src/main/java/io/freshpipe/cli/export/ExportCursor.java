@@ -18,7 +18,8 @@ import java.util.zip.CRC32C;
  *
  * @param time the cluster time at which the export began
  * @param offsets the last offset of each partition
- * @param hasAllKeys false only for version 1, if its export took each event from its first key alone
+ * @param hasAllKeys false only for version 1, if its export took each event from its first key
+ *     alone
  */
 record ExportCursor(
     int streamId, HistoryId historyId, long time, boolean hasAllKeys, List<Long> offsets) {

@@ -4,25 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.FreshpipeClient;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Base64;
-import java.util.zip.CRC32C;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.HistoryId;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -85,7 +85,9 @@ class ExportCursorIntegrationTest extends SharedClusterTest {
     assertThat(exportedIds).containsExactly("a", "b");
   }
 
-  /** An incremental export of version 1 left an event to the one that saw it under its first key. */
+  /**
+   * An incremental export of version 1 left an event to the one that saw it under its first key.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void cursorOfVersionOneContinuesItsChain(boolean hasAllKeys) throws Exception {

@@ -209,7 +209,10 @@ final class Decision {
         reads.size() > MAX_SEARCHED_READS ? new HashMap<>() : null;
     for (int i = 0; i < reads.size() && !isSessionReset; i++) {
       ViewEntry view = findView(reads.get(i));
-      if (view != null && !reads.get(i).hasNullKeyPart() && !isInvalid(reads.get(i))) {
+      if (view != null
+          && !reads.get(i).hasNullKeyPart()
+          && !isInvalid(reads.get(i))
+          && findReferenceError(reads.get(i)) == null) {
         startRead(i, view.definition(), lastReadByKey);
       }
     }
@@ -253,6 +256,11 @@ final class Decision {
 
   private boolean isShed(KeyRead read) {
     return areReadsShed && !isSessionReset && findView(read) != null && !isInvalid(read);
+  }
+
+  private @Nullable String findReferenceError(KeyRead read) {
+    ViewEntry view = write == null ? null : findView(read);
+    return write == null || view == null ? null : write.findReferenceError(read, view.definition());
   }
 
   private boolean isInvalid(KeyRead read) {
@@ -528,6 +536,10 @@ final class Decision {
   }
 
   private ReadResult refuseUnroutedRead(KeyRead read) {
+    String referenceError = isSessionReset || isInvalid(read) ? null : findReferenceError(read);
+    if (referenceError != null) {
+      return createRefusal(read, UNKNOWN_PARTITION, ReadCause.UNAVAILABLE, referenceError);
+    }
     if (isStarted && read.hasNullKeyPart() && findView(read) != null && !isInvalid(read)) {
       return createSkippedResult(read, null);
     }

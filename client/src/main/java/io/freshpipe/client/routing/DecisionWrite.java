@@ -61,6 +61,7 @@ final class DecisionWrite implements RecordListener, KeyListener {
   private Supplier<@Nullable String> readValidator = () -> null;
   private @Nullable DecisionTimes times;
   private @Nullable LookupTask lookupTask;
+  private @Nullable String referenceError;
   private @Nullable WriteOperation operation;
   private @Nullable WriteResult result;
 
@@ -187,6 +188,12 @@ final class DecisionWrite implements RecordListener, KeyListener {
     if (isStarted() || context.routing().findTable() == null || !gate.isInUse()) {
       return false;
     }
+    // Unlike a lookup, a search has no failed result that would end the wait.
+    if (lookupTask != null
+        && context.scheduler().getNow() >= lookupDeadline
+        && encoder.encodeAgain(event).awaitsReference()) {
+      return false;
+    }
     lookupTask = gate.createTask(lookupDeadline, callback);
     event = gate.addEvent(event, lookupTask);
     return lookupTask.isPending();
@@ -195,10 +202,35 @@ final class DecisionWrite implements RecordListener, KeyListener {
   /** Encodes the event against the current catalog, before its keys are used. */
   void encodeEvent() {
     if (!isStarted()) {
+      EncodedEvent unresolved = encoder.findUnresolvedEncoding(event);
       event = encoder.encodeAgain(event);
+      if (unresolved != null && (event.getError() != null || event.awaitsReference())) {
+        failUnresolvedEvent();
+        // The reads take the event's own fields from it.
+        event = unresolved;
+      }
       records = encoder.encodeValidFields(event);
       encodedVersion = context.routing().getTable().metadataVersion();
     }
+  }
+
+  private void failUnresolvedEvent() {
+    String error = event.getError();
+    if (error != null) {
+      result = WriteResult.createFailure(WriteStatus.REJECTED, error);
+    } else {
+      referenceError =
+          (lookupTask == null ? "its reference is unresolved" : lookupTask.describeWait())
+              + "; half of the decision's timeout has passed";
+      failUnsentEvent(WriteStatus.UNKNOWN, referenceError);
+    }
+  }
+
+  /** Returns why {@code read} may lack a field that an unanswered search would copy, or null. */
+  @Nullable String findReferenceError(KeyRead read, ViewDefinition view) {
+    return referenceError != null && (read.key() == null || usesEventFields(view))
+        ? referenceError
+        : null;
   }
 
   private void updateRecords() {

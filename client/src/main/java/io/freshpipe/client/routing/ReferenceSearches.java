@@ -67,14 +67,18 @@ final class ReferenceSearches {
       reference = Objects.requireNonNull(stream.reference());
     }
 
+    /** It omits the key, since the status and the logs repeat why a write waits. */
     String describeWait() {
-      return "the reference to %s failed: %s".formatted(describeEvent(), lastError);
+      return "the reference to %s of stream %s failed: %s"
+          .formatted(getKeyFieldName(), reference.stream(), lastError);
+    }
+
+    private String getKeyFieldName() {
+      return stream.fields().get(reference.keyFieldIndex()).name();
     }
 
     private String describeEvent() {
-      return "%s '%s' of stream %s"
-          .formatted(
-              stream.fields().get(reference.keyFieldIndex()).name(), key, reference.stream());
+      return "%s '%s' of stream %s".formatted(getKeyFieldName(), key, reference.stream());
     }
 
     private void enqueue() {

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -207,21 +208,11 @@ class ReferenceTest {
         """);
     nodes.waitUntilReady("seen", 1);
     writePayment("p", "c", 100, 1);
-    RoutingCore core = cluster.client.getCore();
-    List<DecisionContext> decisions = new ArrayList<>();
 
-    cluster.client.runOnLoop(
-        () ->
-            core.decide(
-                core.getEncoder().encode("reversals", createReversal("p", -10)),
-                false,
-                List.of(KeyRead.ofEvent("card")),
-                ReadOptions.DEFAULT.withTimeout(Duration.ofSeconds(1)),
-                decisions::add));
+    DecisionContext decision = decideOnEvent("reversals", "p", 1000, KeyRead.ofEvent("card"));
 
-    nodes.waitUntil(() -> !decisions.isEmpty());
-    assertThat(decisions.getFirst().write().status()).isEqualTo(WriteStatus.ACCEPTED);
-    assertThat(decisions.getFirst().results().getFirst().features().getValues())
+    assertThat(decision.write().status()).isEqualTo(WriteStatus.ACCEPTED);
+    assertThat(decision.results().getFirst().features().getValues())
         .containsEntry("paid_7d", 100L)
         .containsEntry("count_7d", 0L);
     assertThat(readFeatures("seen", "c").getValue("paid")).isEqualTo(100L);
@@ -242,7 +233,53 @@ class ReferenceTest {
 
     assertThat(results.getFirst().status()).isEqualTo(WriteStatus.UNKNOWN);
     assertThat(results.getFirst().error())
-        .contains("was not sent", "the reference to payment_id 'p'");
+        .contains("was not sent", "the reference to payment_id of stream orders")
+        .doesNotContain("'p'");
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void decisionStoresNothingAndRefusesTheCopiedKeyWhileThePaymentCannotBeSearched() {
+    writePayment("p", "c", 100, 1);
+    cluster.runSeconds(1);
+    nodes.cutLinks(List.of(1, 2, 3), List.of(1, 2, 3));
+
+    DecisionContext decision =
+        decideOnEvent("reversals", "p", 200, KeyRead.ofEvent("card"), new KeyRead("merchant", "m"));
+
+    assertThat(decision.write().status()).isEqualTo(WriteStatus.UNKNOWN);
+    assertThat(decision.write().error()).contains("was not sent", "the reference to payment_id");
+    assertThat(decision.getStatus()).isEqualTo(ReadStatus.REFUSED);
+    assertThat(decision.results().getFirst().status()).isEqualTo(ReadStatus.REFUSED);
+    assertThat(decision.results().getFirst().error()).contains("the reference to payment_id");
+    assertThat(decision.results().getLast().status()).isEqualTo(ReadStatus.FRESH);
+  }
+
+  @Test
+  void decisionWithoutItsPaymentIsRejectedAndReadsItsOwnKeys() {
+    nodes.applyPipeline(
+        1,
+        """
+        streams:
+          disputes:
+            retention: 40d
+            fields: {payment_id: string, card: string, device: string}
+            keys: {card: card, device: device}
+            reference: {stream: orders, key: payment_id, fields: {card: card}}
+        views: {device: {version: 1, entity: device, features: {count: {stream: disputes, function: count, window: 7d}}}}
+        """);
+    nodes.waitUntilReady("device", 1);
+
+    DecisionContext decision =
+        decideOnEvent(
+            "disputes", "missing", 2000, KeyRead.ofEvent("device"), KeyRead.ofEvent("card"));
+
+    assertThat(decision.write().status()).isEqualTo(WriteStatus.REJECTED);
+    assertThat(decision.write().error()).contains("payment_id 'missing'");
+    assertThat(decision.results())
+        .map(ReadResult::status)
+        .containsExactly(ReadStatus.FRESH, ReadStatus.SKIPPED);
+    assertThat(decision.results().getFirst().key()).isEqualTo("d");
   }
 
   @Test
@@ -260,6 +297,22 @@ class ReferenceTest {
         .contains("INVALID_REQUEST", "a Java client of 0.5.0");
     assertThat(nodes.runCommand(1, new AdminCommand.DropStream("orders")).message())
         .contains("stream reversals refers to");
+  }
+
+  private DecisionContext decideOnEvent(
+      String stream, String paymentId, long timeoutMillis, KeyRead... reads) {
+    RoutingCore core = cluster.client.getCore();
+    List<DecisionContext> decisions = new ArrayList<>();
+    cluster.client.runOnLoop(
+        () ->
+            core.decide(
+                core.getEncoder().encode(stream, createReversal(paymentId, -10)),
+                false,
+                List.of(reads),
+                ReadOptions.DEFAULT.withTimeout(Duration.ofMillis(timeoutMillis)),
+                decisions::add));
+    nodes.waitUntil(() -> !decisions.isEmpty());
+    return decisions.getFirst();
   }
 
   private void activateView(String entity, int version) {
