@@ -1,5 +1,6 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.core.partition.LogTuning;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -79,9 +80,11 @@ class BackupRepairTest {
     }
   }
 
-  @Test
-  void lostTailIsUploadedAgain() throws IOException {
-    try (StoreFixture original = new StoreFixture(1, 3, storage, null)) {
+  /** With the default tuning, no seal is due for 30 s, so none can hide the loss. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void lostTailIsUploadedAgain(long seed) throws IOException {
+    try (StoreFixture original = new StoreFixture(seed, 3, storage, null, LogTuning.DEFAULT)) {
       writeEventsAndDeleteObjects(original, "tails");
       assertLatestIsRepaired(original);
       assertThat(original.store.listSegmentKeys()).isEmpty();

@@ -39,6 +39,11 @@ final class StoreFixture implements AutoCloseable {
 
   StoreFixture(
       long seed, int nodeCount, ObjectStorage storage, RestorePoint point, long minCopiedRecords) {
+    this(seed, nodeCount, storage, point, new LogTuning(1000, 30 * SECOND, minCopiedRecords));
+  }
+
+  StoreFixture(
+      long seed, int nodeCount, ObjectStorage storage, RestorePoint point, LogTuning tuning) {
     SimulatedCluster.Shape shape =
         new SimulatedCluster.Shape(
             nodeCount,
@@ -48,7 +53,7 @@ final class StoreFixture implements AutoCloseable {
             1L << 30,
             1L << 30,
             3_600_000,
-            new LogTuning(1000, 30 * SECOND, minCopiedRecords));
+            tuning);
     test =
         new DirectedCluster(
             new SimulatedCluster(
