@@ -1,6 +1,5 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.partition.LogTuning;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -17,6 +16,7 @@ import io.freshpipe.core.objects.ObjectRepair;
 import io.freshpipe.core.objects.StoredMetadata;
 import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.objects.TailPins;
+import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.MemoryObjectStore;
 import io.freshpipe.core.runtime.ObjectStorage;
