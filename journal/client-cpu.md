@@ -91,3 +91,9 @@ In a new JVM on two CPUs, at 750 decisions a second, the slowest of the first 12
 | With `ClientWarmUp` | 22; 42; 31 | 89; 113; 66 |
 
 `connect()` took 0.15 to 0.35 s longer. It also opens all connections, since 100 clients of 100 nodes otherwise start 10,000 TLS handshakes with their first decisions.
+
+## Frames of decisions
+
+Twelve eight-core nodes were limited by packets, since each client sent a frame for nearly each record. A busy client now sends a busy node one frame in a third of a round trip.
+Against fake nodes, two clients with 300 records a second for each node need 0.56 frames a record, and 80 clients still about 1. On three real nodes that shared two CPUs, two alternating runs had 1.12 and 0.80 frames a decision before, and 0.60 and 0.27 after.
+The nodes took 1.51 and 1.54 cores before, and 1.45 and 1.48 after. The last run's generator was saturated, and the runs after the change had more late decisions (0.5 and 1.8% against 0.2 and 0).

@@ -51,8 +51,9 @@ After a stall, each later request has a *shorter* round trip. In an overload it 
 | It starts when late round trips grow, and counts the unanswered positions of ended decisions. | 0.53; 0.33; 0.49. Nodes shed from a queue of 10 ms, far below that target. |
 | It falls with each slow or shed position, and rises with the others. | 0.90; 0.52; 0.81. It ended at the first fast answer of a node whose load had not yet risen. |
 | **It ends only after 300 ms with no slow position, or 500 ms with no refusal.** | 0.92; 0.92; 0.86 |
+| **It rises by 0.05 instead of 0.03,** which recovered faster from real nodes' stalls. | 0.91; 0.91; 0.81 |
 
-- **A silent leader** with 16 expired positions gets one record of each partition in 300 ms. Otherwise a pause of 1 s with two retries leaves three copies of each event in its sockets.
+- **A silent leader** with 16 expired positions gets one record of each partition in 300 ms. Otherwise a pause of 1 s with two retries leaves three copies of each event in its sockets. The fake nodes are timely again 2 s after it, instead of 4.
 - **A shed decision gets `latest` reads** if two replicas of each key have time. On three real nodes that shared two CPUs, those reads lowered the timely rate of a general overload from about 15,400 a second (five runs of 12,800 to 17,200, with varied gains) to 13,400 (one run). So they stop once a client sheds over 36%.
 
 ## What failed

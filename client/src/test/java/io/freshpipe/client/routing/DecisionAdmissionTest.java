@@ -142,7 +142,10 @@ class DecisionAdmissionTest {
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       cluster.occupyNode(nodeId, SECOND);
     }
-    runLoad(CAPACITY * 7 / 10, 4);
+    runLoad(CAPACITY * 7 / 10, 1);
+    // Most of the pause's 6,300 attempts stay in the clients.
+    assertThat(limitedDecisions.size()).isGreaterThan(4000);
+    runLoad(CAPACITY * 7 / 10, 2);
 
     assertThat(runLoad(CAPACITY * 7 / 10, 1)).isGreaterThan(0.95 * CAPACITY * 7 / 10);
   }
