@@ -16,7 +16,7 @@ from harness import Drill, wait_until
 from load import run_load
 
 FAULT_SECONDS = 8
-LOAD_SECONDS = 240
+LOAD_SECONDS = 300
 WARM_UP_SECONDS = 40
 CLIENT_PORT_OFFSET = 2
 CLONE_NEWNET = 0x40000000
