@@ -42,3 +42,9 @@ Later versions still do not: all partitions share one history through hard links
 
 In the [15-minute run](paced-cluster.md), the four generators with the lowest floors made 116,000 decisions in 10 s. Around the two card promotions, 499 and 55 were late, or 0.43 and 0.05%, and almost none in the 7 s before each.
 A node read 50 to 170 rows from disk, and had all active bases in memory within 20 s. So the swap stays unbuilt.
+
+## Promotions and decisions with `write`
+
+On twelve machines with `--decide`, one merchant promotion with its drop made 2,900 decisions late in 2 s. Few rows were loaded. But leaders [refused every client's decisions](bugs/clients-and-sessions/decision-stored-after-view-removal.md) after the promotion, and again after the drop, until it had fetched the catalog.
+`ViewRemovals` now does so only if a name of an active version is gone, or if the decision names a version. In the simulator, the first decision after both commands takes no longer than another.
+A [burst of leaderships](leadership-under-load.md#returns) hit the same seconds, so the two causes' shares are unknown.

@@ -41,6 +41,10 @@ Three nodes had six cores of a quiet machine, of which 35% were taken. A cold ge
 | reads only | 7,118; 6,892; 5,934 | 3,535; 3,309; 2,369 | 2.2; 2.3; 1.9 | 40; 26; 26 |
 | with the scratch cluster | 1,774; 1,591; 1,849 | 0; 0; 0 | 0.9; 0.9; 1.0 | 40; 40; 41 |
 
+On twelve two-core machines, 6.9% of plain decisions were then late in the first 10 s, and 1.2% in the first minute. With `write` it was 73, 48, 17, 5 and 10% in the first five 10 s, against 98, 98, 92, 85 and 73% in an earlier run without the scratch cluster. That build differs in much else.
+The compilers still took 0.3 core for 20 s, and resident memory grew by 2 GiB in the first minute, at about 0.2 core of page faults. So the warm-up now touches the heap, and its load has the compilers' priority. Those two changes are not measured.
+The paused replays' bases, which load at the same moment, still fault their pages in.
+
 | option | why not |
 | --- | --- |
 | Write to an internal stream | Its records would be in every partition's offsets, history and backups. |

@@ -147,3 +147,23 @@ is one run. No checked load that finished had a violation; `write-overload` and 
 | `full-disk` | 463f78e | **Aborted:** the drill raised on status code 503, which now accompanies an `UNKNOWN` write. |
 | `full-disk` | 7085f72 | Passed, once the drill read that response's results. One full disk left every decision fresh. With all full, the nodes were ready 1.5 s after space was freed. |
 | `membership` | 463f78e | **Not finished:** it waits for the 600 s replacement delay, and the run had a 330 s timeout. Adding a node took 15.9 s. Of 522,472 decisions, 2,246 were not fresh. |
+
+## Every fault of one node or zone
+
+`node-faults` and `zone-faults` ran once each on eea6158b, with the nodes and the generator on four CPUs of a busy machine. The three nodes had 0.4 of the nominal load, and the six 0.1.
+Each fault lasted 8 s, and its figures include the recovery. Neither run had a violation or a refused write.
+
+| fault | one node: late decisions; slowest write, ms | a zone of two |
+| --- | --- | --- |
+| none, right after the warm-up | 0; 109 | 823; 589 |
+| pause | 8; 487 | 116; 769 |
+| cut from the peers | 0; 471 | 42; 613 |
+| cut from the clients | 0; 738 | 0; 681 |
+| syncs of 2 s | 0; 105 | 0; 204 |
+| 20% loss | 0; **1,351** | 2; 676 |
+| a quarter of the CPU time | 0; 604 | 0; 689 |
+| stalls of 250 ms each second | 0; 293 | 0; 350 |
+| crash and restart | 12; 354 | 0; 460 |
+
+Both drills fail, since a decision was late. The six JVMs were still compiling in the first phases. They have not run on quiet CPUs.
+The slow write under loss began with the fault, and the node yielded 2.4 s later. The detector's window then still holds the segments from before the loss, which dilute its rate; the next step is a shorter one beside it.
