@@ -47,19 +47,21 @@ final class HeapFile {
    * huge if the kernel has such pages.
    */
   void touchPages(long byteCount) throws IOException {
-    for (; touchedBytes + HUGE_PAGE_BYTES <= byteCount; touchedBytes += HUGE_PAGE_BYTES) {
-      if (!collapser.tryCollapsePage(touchedBytes)) {
-        touchSmallPages();
+    while (touchedBytes < byteCount) {
+      long pageStart = touchedBytes / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+      long end = Math.min(byteCount, pageStart + HUGE_PAGE_BYTES);
+      if (end - pageStart < HUGE_PAGE_BYTES || !collapser.tryCollapsePage(pageStart)) {
+        touchSmallPages(end - touchedBytes);
       }
+      touchedBytes = end;
     }
   }
 
-  private void touchSmallPages() throws IOException {
+  private void touchSmallPages(long length) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      MemorySegment pages =
-          channel.map(FileChannel.MapMode.READ_ONLY, touchedBytes, HUGE_PAGE_BYTES, arena);
-      for (long offset = 0; offset < HUGE_PAGE_BYTES; offset += LOAD_BYTES) {
-        pages.asSlice(offset, LOAD_BYTES).load();
+      MemorySegment pages = channel.map(FileChannel.MapMode.READ_ONLY, touchedBytes, length, arena);
+      for (long offset = 0; offset < length; offset += LOAD_BYTES) {
+        pages.asSlice(offset, Math.min(LOAD_BYTES, length - offset)).load();
       }
     }
   }

@@ -23,6 +23,7 @@ class HeapGrowthTest {
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-XX:+UseZGC",
             "-XX:-ZUncommit",
+            "--enable-native-access=ALL-UNNAMED",
             "-Xms8m",
             "-Xmx" + maxHeapMib + "m",
             "-cp",
