@@ -112,6 +112,7 @@ Each entry records one decision or measurement as it was made: the problem, the 
 - [Segment format](segment-format.md)
 - [The CPU time of history](sealing-cost.md)
 - [One replica seals and merges](shared-segments.md)
+- [Each record's cost](record-cost.md)
 - [Old history in an object store](object-store.md)
 - [Replay roofline](replay-roofline.md)
 - [Replay of true-density history](dense-replay.md)

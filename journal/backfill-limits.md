@@ -94,3 +94,15 @@ Each row is one run of the `bulk` or `bulk-live` drill, with the nodes on six CP
 
 So CPU time limits an idle cluster, and not the window. Only the cap stayed within 1.25 times. It cost two thirds of the rate, and still left 4 decisions late
 and the read p99 at eight times its 2.5 ms.
+
+## With shared seals and huge pages
+
+**The target of 300,000 rows/s is still missed.** Three new nodes on six CPUs imported 2 million rows, and then 4 million, beside a cluster of e7393914 on a quiet machine.
+
+| | first 2 million, rows/s | next 4 million | their µs a row on all nodes: loops | seals and merges | WAL | compilers | all |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| e7393914 | 94,000 | 138,000 | 16.2 | 8.9 | 1.6 | 2.8 | 33.7 |
+| now | 94,000 | 142,000 | 15.9 | 9.4 | 1.8 | 3.0 | 33.8 |
+
+The target allows 20 µs, and the command takes another 11. Two shards a node gave 140,000, so no single loop is the limit. Two fifths of the loops' time is the fold, and no other part has a sixth.
+What remains is the last design above, in which one replica folds for all.

@@ -80,6 +80,8 @@ Three nodes had four CPUs, and every event had an unknown property. Each cell is
 | The leaders' check of the catalog is urgent too; the same times | 22,700; 30,100 | 6,200; 9,500 |
 | Batches of 1 MB | 31,300 | 53,000 |
 
+On another machine, 16 s after the start, the same phases had 20,500 and 4,900, against 28,000 and 41,600 with large batches.
+
 **A quarter of the large batches' rate is missed at 1,000 bytes.** It needs a round trip of 5.7 ms, and a warm one takes 8.3:
 
 | step | ms | what would remove it |

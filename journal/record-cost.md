@@ -38,6 +38,7 @@ The background thread pays more, since a huge page is usually memory that the hy
 | Context age p50, ms | 127; 147 | 94; 98 |
 | Late decisions, of 324,000 | 17,346; 29,695 | 15,222; 12,173 |
 | A backfill of 4 million rows: the loops' CPU seconds | 66.7 | 62.8 |
+| The same in a later run, with all other changes | 64.7 | 63.8 |
 
 ## The heap limits the event rate
 
@@ -67,3 +68,8 @@ Most of these ran on the nodes of one cluster, so that all had the same host. A 
 | Followers index no ids below 500,000 | 2% | A failover would index for 0.3 s. |
 | Lookups on the loop if the filters are cached | 1% | The loop's own time would not fall. |
 | Early seals of only the largest tails | 3% of a node with 500 replicas | Not built. There, half of the seals have too few records to be [shared](shared-segments.md). |
+
+## Result
+
+**Both targets are missed.** With four [shards](shards.md#half-of-the-cpus), 21 cores hold factor 24 on 12.9. On six cores, factor 9 saturated the loops, with huge pages and before the cheaper copies and reads.
+The last runs at factors 7, 8 and 10 lost over 1,000 s of CPU time to the host, so they show nothing. Factor 10 needs a loop that is about a third cheaper, and reads and folds are 62% of it.

@@ -52,3 +52,22 @@ The cause of that rest was not isolated. Each shard of each node has a fixed par
 In one run at factor 24, 3.5% of decisions were late and replays reached 0.3x. A node's live work took 4.9 of its 7 cores: 2.8 for shards, 1.05 for
 sealing and followers' ids, 0.4 for connections, and 0.2 each for the WAL and heap growth. Reads were 41% of a shard's time, mostly for folding
 pending updates. By extrapolation, factor 33 needs 8 cores a node with its replays, and 11 for the generator.
+
+## Half of the CPUs
+
+The default was three quarters of the CPUs, from runs on loopback, where a packet is cheap. Twelve eight-core machines took 415,000 events/s and 83,000 decisions/s with `write`, in one run for each count:
+
+| shards | late; fallback or shed, % | decision p50, ms | a node's peer segments a second | its loops: running; waiting for a CPU |
+| --- | --- | --- | --- | --- |
+| 6 | 17.8; 19.5 | 65 | 9,700 | 2.71; 1.88 |
+| 4 | 8.1; 1.7 | 55 | 3,100 | 2.59; 0.81 |
+
+Three nodes on 21 cores of one machine, also one run each:
+
+| shards | load factor | cores; of which loops | late decisions | context age p99.9, ms | replay |
+| --- | --- | --- | --- | --- | --- |
+| 4 | 24 | 12.9; 7.0 | 0 | 70 | 5.3x |
+| 6 | 33.4, with writes [limited by the heap](record-cost.md#the-heap-limits-the-event-rate) | 14.5; 7.8 | 0.16% | infinite | 4.2x |
+| 4 | the same | 12.8; 6.8 | 2.4% | infinite | 4.9x |
+
+So the default is half of the CPUs. It costs a node on a fast network some of its peak: at factor 33.4, four loops have less room than six. Both counts ran again without the heap's limit, but the host took 200 to 500 s of CPU time from those runs, and neither held.

@@ -319,14 +319,14 @@ public final class NodeConfigFile {
   }
 
   /**
-   * A loop's latency rises steeply above half of a CPU, so the loops may outnumber the CPUs that
-   * they fill (journal/shards.md). Each has buffers that no heap share counts.
+   * Each shard sends its own frames, and the other threads need as much CPU time as the loops
+   * (journal/shards.md). Each has buffers that no heap share counts.
    */
   static int computeDefaultShardCount(int cpuCount, long heapBytes) {
     return cpuCount < 4
         ? 1
         : Math.clamp(
-            Math.min(Math.ceilDiv(3 * cpuCount, 4), heapBytes / HEAP_BYTES_PER_SHARD),
+            Math.min(Math.ceilDiv(cpuCount, 2), heapBytes / HEAP_BYTES_PER_SHARD),
             1,
             MAX_DEFAULT_SHARD_COUNT);
   }

@@ -70,7 +70,7 @@ class NodeConfigFileTest {
     assertThat(
             IntStream.of(1, 3, 4, 7, 8, 64)
                 .map(cpuCount -> NodeConfigFile.computeDefaultShardCount(cpuCount, 24L << 30)))
-        .containsExactly(1, 1, 3, 6, 6, 16);
+        .containsExactly(1, 1, 2, 4, 4, 16);
     assertThat(NodeConfigFile.computeDefaultShardCount(64, 400 << 20)).isOne();
   }
 
