@@ -7,6 +7,7 @@ import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.LaterChanges;
+import io.freshpipe.protocol.catalog.Lookup;
 import io.freshpipe.protocol.catalog.StreamReference;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.TableSchema;
@@ -113,7 +114,27 @@ final class ReferenceCompiler {
     if (copies.isEmpty()) {
       throw value.createError("'fields' requires at least one entry, such as {card_id: card_id}");
     }
+    if (catalog.findStream(stream.id()) == null) {
+      requireFailureFields(copies, target, value);
+    }
     return new StreamReference(target.name(), targetKey.entityId(), keyIndex, copies);
+  }
+
+  /** A copy is an ordinary field, so a failed lookup would look like a missing row. */
+  private static void requireFailureFields(
+      List<StreamReference.Copy> copies, StreamSchema target, YamlValue value) {
+    List<Integer> sourceIndexes = copies.stream().map(StreamReference.Copy::sourceIndex).toList();
+    for (Lookup lookup : target.getLookups()) {
+      if (sourceIndexes.contains(lookup.fieldIndex())
+          && !sourceIndexes.contains(lookup.failureFieldIndex())) {
+        throw value.createError(
+            "field %s of stream %s is looked up, and a failure would be copied as an unmarked null; copy the boolean %s too and use it in the features, or give this stream its own lookup"
+                .formatted(
+                    target.fields().get(lookup.fieldIndex()).name(),
+                    target.name(),
+                    target.fields().get(lookup.failureFieldIndex()).name()));
+      }
+    }
   }
 
   /** Without {@code entity}, it is the key whose field has the same name, or else the event id. */

@@ -36,6 +36,29 @@ class ReferenceCompilerTest {
           .catalog();
 
   @Test
+  void copyOfALookedUpFieldNeedsItsFailureField() {
+    String file =
+        """
+        tables: {networks: {key: ip, fields: {ip: string, country: string}}}
+        streams:
+          payments: {fields: {country: string}, lookups: {country: {table: networks, key: ip, field: country}}}
+          disputes:
+            retention: 1d
+            fields: {id: string, card: string, country: string, is_unknown: boolean}
+            keys: {card: card}
+            reference: {stream: payments, key: id, fields: {card: card, country: country%s}}
+        """;
+
+    assertThatThrownBy(() -> PipelineCompiler.apply(CATALOG, file.formatted(""), 0))
+        .hasMessageContaining("copy the boolean country_failed too");
+    assertThat(
+            PipelineCompiler.apply(CATALOG, file.formatted(", is_unknown: country_failed"), 0)
+                .catalog()
+                .findStream("disputes"))
+        .isNotNull();
+  }
+
+  @Test
   void formattedFileAndEncodingKeepTheDefinition() {
     String file = PipelineFormatter.formatCatalog(CATALOG);
     assertThat(PipelineCompiler.apply(Catalog.EMPTY, file, 0).catalog()).isEqualTo(CATALOG);
