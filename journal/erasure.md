@@ -72,6 +72,8 @@ A file of 100,000 keys beside live load took 77 s on three CPUs, generator inclu
 | 4, in one stall | Every replica scanned all erasures at the end of a batch. | It has each entity's erasures in the order of their ids. |
 | 2 | Every client's delta scanned them too. | The same. |
 
+An independent tester (a model) then found that a reference compared each copied key with every surrogate, so 2,000 chargebacks timed out. The list now sorts its surrogates on demand.
+
 ## Open costs
 
 Not measured: a batch at full scale, which is one replay plus a rewrite of all history, and a catalog with 350,000 erasures. Each node writes its whole metadata for every change, by estimate 16 MB then.

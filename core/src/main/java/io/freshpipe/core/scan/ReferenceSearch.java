@@ -210,8 +210,7 @@ final class ReferenceSearch {
     }
     Object value = ScalarValues.getField(record, index, stream.fields().get(index).type());
     return stream.keys().stream().anyMatch(key -> key.fieldIndex() == index)
-            && snapshot.catalog().getErasures().entries().stream()
-                .anyMatch(erasure -> erasure.isSurrogate(value))
+            && snapshot.catalog().getErasures().isSurrogate(value)
         ? null
         : value;
   }

@@ -6,6 +6,7 @@ import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.core.serving.EventArguments;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamTopic;
 import io.freshpipe.protocol.record.CopyTimes;
@@ -23,10 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The order of one pass of a scan, and the records and fields that it needs. */
@@ -56,7 +54,6 @@ final class ScanPass {
   private final RecordEraser appliedEraser;
   private final long rekeyedTime;
   private final StreamTopic topic;
-  private @Nullable Set<Object> surrogates;
 
   ScanPass(ScanQuery query, ScanPosition position, Catalog catalog, List<ViewProgram> programs) {
     this.query = query;
@@ -290,14 +287,9 @@ final class ScanPass {
   }
 
   private boolean hasSurrogate(StreamSchema stream, int fieldIndex, FieldValues record) {
-    if (surrogates == null) {
-      surrogates =
-          eraser.catalog().getErasures().entries().stream()
-              .<Object>flatMap(erasure -> Stream.of(erasure.surrogate(), erasure.formatSurrogate()))
-              .collect(Collectors.toSet());
-    }
-    return !surrogates.isEmpty()
-        && surrogates.contains(
+    Erasures erasures = eraser.catalog().getErasures();
+    return !erasures.entries().isEmpty()
+        && erasures.isSurrogate(
             ScalarValues.getField(record, fieldIndex, stream.fields().get(fieldIndex).type()));
   }
 

@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,8 @@ public record Erasure(
     long fingerprintHash,
     @Nullable FoldedKey foldedKey) {
   private static final String SURROGATE_PREFIX = "erased-";
+  private static final Pattern SURROGATE_PATTERN =
+      Pattern.compile(SURROGATE_PREFIX + "[0-9a-f]{16}");
 
   /**
    * An erasure's time is this far from both its request and its reply, since nodes' cluster times
@@ -78,11 +81,14 @@ public record Erasure(
     return SURROGATE_PREFIX + HexFormat.of().toHexDigits(surrogate);
   }
 
-  /** Returns whether a field's value is the surrogate, as a long or a string. */
-  public boolean isSurrogate(@Nullable Object value) {
-    return value instanceof String text
-        ? text.startsWith(SURROGATE_PREFIX) && text.equals(formatSurrogate())
-        : value instanceof Long number && number == surrogate;
+  /**
+   * Returns the surrogate that a field's {@code value} would be, as a long or a string, or null.
+   */
+  static @Nullable Long parseSurrogate(@Nullable Object value) {
+    if (value instanceof String text && SURROGATE_PATTERN.matcher(text).matches()) {
+      return HexFormat.fromHexDigitsToLong(text, SURROGATE_PREFIX.length(), text.length());
+    }
+    return value instanceof Long number ? number : null;
   }
 
   Erasure withId(long newId) {

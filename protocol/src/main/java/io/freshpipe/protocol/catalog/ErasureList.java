@@ -24,6 +24,8 @@ final class ErasureList extends AbstractList<Erasure> implements RandomAccess {
   private final long[] keyHashes;
   // Each list is in ascending order of the ids.
   private final Map<String, List<Erasure>> erasuresByEntity;
+  // Sorted on demand, by a scan's worker.
+  private volatile long @Nullable [] surrogates;
 
   private ErasureList(
       Erasure[] erasures, long[] keyHashes, Map<String, List<Erasure>> erasuresByEntity) {
@@ -81,6 +83,15 @@ final class ErasureList extends AbstractList<Erasure> implements RandomAccess {
     for (; index >= 0 && index < size() && keyHashes[index] == keyHash; index++) {
       found.add(erasures[index]);
     }
+  }
+
+  boolean containsSurrogate(long surrogate) {
+    long[] sorted = surrogates;
+    if (sorted == null) {
+      sorted = stream().mapToLong(Erasure::surrogate).sorted().toArray();
+      surrogates = sorted;
+    }
+    return Arrays.binarySearch(sorted, surrogate) >= 0;
   }
 
   /** Returns the erasures above {@code afterId} through {@code throughId}, for each entity. */

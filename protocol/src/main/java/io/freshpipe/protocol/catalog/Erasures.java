@@ -59,6 +59,12 @@ public record Erasures(
     return found;
   }
 
+  /** Returns whether a field's {@code value} is an erasure's surrogate, as a long or a string. */
+  public boolean isSurrogate(@Nullable Object value) {
+    Long surrogate = Erasure.parseSurrogate(value);
+    return surrogate != null && ErasureList.copyOf(entries).containsSurrogate(surrogate);
+  }
+
   /** Gives {@code added} new ids from {@code minId} on. */
   public Erasures addErasures(List<Erasure> added, long minId) {
     return numberErasures(added, erasure -> minId);

@@ -3,14 +3,28 @@ package io.freshpipe.protocol.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ErasureListTest {
   private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void findsASurrogateAsALongOrAsItsExactString() {
+    Erasure erasure = new Erasure(0, "card", 0, 1, 1, 1, -0xABCL);
+    Erasures erasures =
+        Erasures.NONE.addErasures(List.of(new Erasure(0, "card", 0, 0, 1, 1, 7), erasure), 0);
+    String text = erasure.formatSurrogate();
+
+    assertThat(List.<Object>of(-0xABCL, 7L, text)).allMatch(erasures::isSurrogate);
+    assertThat(Arrays.<Object>asList(null, 8L, "7", text + "0", text.replace('f', 'F')))
+        .noneMatch(erasures::isSurrogate);
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 300})
