@@ -32,4 +32,24 @@ Many copies still use the spare bandwidth, but keep the queue short. These are f
 
 A configured rate was rejected, since no default fits both 40 Mbit/s and 10 Gbit/s.
 
+`region-copies` ran once, on three CPUs and links of 40 Mbit/s. The longest wait in a link's queue was 12 ms beside replays, and 91 and 60 ms beside the two repairs. A follower's catch-up from the log has no such window, and may be the cause. There was no run without the window.
+
+## Separate machines
+
+Nine two-core nodes and three generators, `kestrel.yaml` at factor 0.5 with replays, one run. East-1 lost power, two regions were cut off with their clients in turn, and the order changed.
+
+| figure | result |
+| --- | --- |
+| Violations; refused writes | 0; 0 |
+| East-2's longest gap between acknowledgments | 1.43 s |
+| West's read p50, over the whole run | 4.9 ms |
+| East-2's decisions that were shed or over 100 ms, without east-1 | 75 to 90%, until 40 s after its restart |
+| West's late reads | 15 to 20% for 20 s of east-1's restart, for an unknown reason; and all for 8 s after its own return |
+| Replay | 3.17 times the live rate, since each zone folds by itself |
+
+**A wrong guess.** The simulator showed a p50 under 100 ms after the loss, but with few decisions in flight. On the machines, 65,163 of the 76,047 failed decisions were shed by their own client: 70 ms of commit looked like a standing queue.
+`DecisionAdmission` now subtracts a round trip that is as long as that to the farthest region.
+
+Afterwards, the first two phases of `region-faults` had a typical decision of 78 ms without east-1, and 178 failures in those 30 s, the election included. [The manual](../docs/regions.md#measured) has that run. The load and the machine differed, so this is not the change's own gain.
+
 **Tests.** `TransferWindowTest`, `RegionsTest`, the simulator's `REGIONS`, `LeaderZonesIntegrationTest`, and `scripts/mutate regions`.

@@ -20,6 +20,7 @@ NODES_PER_REGION = 2
 LOAD_FACTOR = 0.1
 WARM_UP_SECONDS = 40
 FAULT_SECONDS = 14
+DECISION_DEADLINE_MILLIS = 100
 NODE_JAVA_OPTIONS = "-Xmx700m"
 
 
@@ -167,13 +168,13 @@ def run_region_faults(drill: Drill) -> None:
         load.collect_results()
         for phase in ("power loss", "restart", "east-1 isolated", "east-1 returns", "west isolated", "west returns", "new order"):
             load.check_figure("east-2", phase, "ack_max_ms", 2000)
-            load.check_figure("east-2", phase, "typical_read_ms", 100)
+            load.check_figure("east-2", phase, "typical_read_ms", DECISION_DEADLINE_MILLIS)
         load.check_figure("west", "no fault", "typical_read_ms", 5)
         load.check_figure("west", "no fault", "not_fresh_count", 0)
 
 
 def run_region_copies(drill: Drill) -> None:
-    """Over links of 40 Mbit/s, replays run and then a node of each follower region is repaired. Decisions must not slow down."""
+    """Over links of 40 Mbit/s, replays run and then a node of each follower region is repaired. Their queues must stay short."""
     with run_regions(drill, 5e6) as cluster, ExitStack() as stack:
         load = RegionalLoad(cluster, stack, 140, "--replay-rate", "max")
         load.begin_phase("replays")
@@ -189,6 +190,9 @@ def run_region_copies(drill: Drill) -> None:
             drill.record_figure(f"{region} repair_s", cluster.wait_until_ready(node_id))
             time.sleep(8)
         load.collect_results()
+        for phase in ("replays", "east-2 repair", "west repair"):
+            queue_millis = drill.figures[f"links in {phase}"]["max_queue_ms"]
+            drill.check_condition(queue_millis <= DECISION_DEADLINE_MILLIS, f"no packet queues past a decision's deadline in '{phase}'")
 
 
 DRILLS = {"region-faults": run_region_faults, "region-copies": run_region_copies}

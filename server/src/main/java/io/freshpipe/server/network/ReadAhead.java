@@ -7,7 +7,7 @@ import java.io.IOException;
  * Reads a connection's open file. While the reads are sequential from its start, the next chunk is
  * requested at once, so that the peer and the network work while the caller does.
  */
-final class ReadAhead {
+final class ReadAhead implements RemoteChunkSource {
   private final long sizeBytes;
   private long sequentialBytes;
   // The part of the last request that has not been read.
@@ -19,12 +19,13 @@ final class ReadAhead {
     this.sizeBytes = sizeBytes;
   }
 
-  boolean hasPendingResult() {
+  @Override
+  public boolean hasPendingResult() {
     return pendingBytes > 0;
   }
 
-  /** Reads from 1 to {@code maxLength} bytes, and returns their count. */
-  int readBytes(
+  @Override
+  public int readBytes(
       FileConnection connection, long position, byte[] destination, int start, int maxLength)
       throws IOException, RemoteFailure {
     if (hasPendingResult() && position != pendingPosition) {

@@ -66,12 +66,11 @@ public final class SocketRemoteFiles implements RemoteFiles {
     Session session = new Session(nodeId);
     try {
       long sizeBytes = session.sendNameRequest(FileProtocol.OPEN, name).readVarLong();
-      return isPeerRemote.test(nodeId)
-          ? new WindowedReader(
-              session,
-              sizeBytes,
-              windowsByNode.computeIfAbsent(nodeId, _ -> new TransferWindow(System.nanoTime())))
-          : new RemoteReader(session, sizeBytes, new ReadAhead(sizeBytes));
+      RemoteChunkSource chunks =
+          isPeerRemote.test(nodeId)
+              ? windowsByNode.computeIfAbsent(nodeId, _ -> new TransferWindow(System.nanoTime()))
+              : new ReadAhead(sizeBytes);
+      return new RemoteReader(session, sizeBytes, chunks);
     } catch (IOException | RuntimeException exception) {
       session.close();
       throw exception;
@@ -203,41 +202,7 @@ public final class SocketRemoteFiles implements RemoteFiles {
     }
   }
 
-  /** Reads nothing ahead, since it must time each request. */
-  private record WindowedReader(Session session, long sizeBytes, TransferWindow window)
-      implements FileStore.Reader {
-    @Override
-    public long getSizeBytes() {
-      return sizeBytes;
-    }
-
-    @Override
-    public void readFully(long position, byte[] destination, int start, int length)
-        throws IOException {
-      for (int copiedBytes = 0; copiedBytes < length; ) {
-        int skippedBytes = copiedBytes;
-        int byteCount = Math.min(length - copiedBytes, window.getSizeBytes());
-        long startNanos = System.nanoTime();
-        copiedBytes +=
-            session.runExchange(
-                connection -> {
-                  connection.requestBytes(position + skippedBytes, byteCount);
-                  connection.beginResult(byteCount);
-                  connection.readResultBytes(destination, start + skippedBytes, byteCount);
-                  return byteCount;
-                });
-        long nowNanos = System.nanoTime();
-        window.recordRequest(byteCount, nowNanos - startNanos, nowNanos);
-      }
-    }
-
-    @Override
-    public void close() throws IOException {
-      session.close();
-    }
-  }
-
-  private record RemoteReader(Session session, long sizeBytes, ReadAhead readAhead)
+  private record RemoteReader(Session session, long sizeBytes, RemoteChunkSource chunks)
       implements FileStore.Reader {
     @Override
     public long getSizeBytes() {
@@ -252,7 +217,7 @@ public final class SocketRemoteFiles implements RemoteFiles {
         copiedBytes +=
             session.runExchange(
                 connection ->
-                    readAhead.readBytes(
+                    chunks.readBytes(
                         connection,
                         position + skippedBytes,
                         destination,
@@ -263,7 +228,7 @@ public final class SocketRemoteFiles implements RemoteFiles {
 
     @Override
     public void close() throws IOException {
-      if (readAhead.hasPendingResult()) {
+      if (chunks.hasPendingResult()) {
         session.abort();
       }
       session.close();

@@ -1,5 +1,7 @@
 package io.freshpipe.server.network;
 
+import io.freshpipe.server.network.FileConnection.RemoteFailure;
+import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -7,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * size falls when reads wait in a queue, so copies leave the link to live traffic whatever its
  * bandwidth. Thread-safe. See journal/regions.md.
  */
-final class TransferWindow {
+final class TransferWindow implements RemoteChunkSource {
   private static final int MIN_BYTES = 8 << 10;
   private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -25,6 +27,26 @@ final class TransferWindow {
 
   TransferWindow(long nowNanos) {
     periodEndNanos = nowNanos + BASE_PERIOD_NANOS;
+  }
+
+  /** Reads nothing ahead, since it must time each request. */
+  @Override
+  public int readBytes(
+      FileConnection connection, long position, byte[] destination, int start, int maxLength)
+      throws IOException, RemoteFailure {
+    int length = Math.min(maxLength, getSizeBytes());
+    long startNanos = System.nanoTime();
+    connection.requestBytes(position, length);
+    connection.beginResult(length);
+    connection.readResultBytes(destination, start, length);
+    long nowNanos = System.nanoTime();
+    recordRequest(length, nowNanos - startNanos, nowNanos);
+    return length;
+  }
+
+  @Override
+  public boolean hasPendingResult() {
+    return false;
   }
 
   synchronized int getSizeBytes() {
