@@ -79,7 +79,8 @@ The rest is system calls, and caches that are cold after each sleep of a millise
 | A decision with `write` on 100 nodes: bytes; µs | 28,600; 19.1 | 22,100; 13.9 |
 
 The times vary by a fifth between runs. A session's first sends were 22% of a decision's time: they now hang on the key's floor, which the read has looked up anyway. Maps that stay empty are no longer allocated.
-The checker indexes its sampled keys by array, boxes no offsets, and reuses an empty oracle state. Its gain was not measured.
+The checker indexes its sampled keys by array, boxes no offsets, and reuses an empty oracle state.
+At factor 24 with no replay, on a quiet 32-core machine, the generator took 7.46 cores before all these changes and 6.86 after, in one run of 15 s each. The nodes differed too.
 
 ## A cold client
 

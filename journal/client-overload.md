@@ -56,6 +56,21 @@ After a stall, each later request has a *shorter* round trip. In an overload it 
 - **A silent leader** with 16 expired positions gets one record of each partition in 300 ms. Otherwise a pause of 1 s with two retries leaves three copies of each event in its sockets. The fake nodes are timely again 2 s after it, instead of 4.
 - **A shed decision gets `latest` reads** if two replicas of each key have time. On three real nodes that shared two CPUs, those reads lowered the timely rate of a general overload from about 15,400 a second (five runs of 12,800 to 17,200, with varied gains) to 13,400 (one run). So they stop once a client sheds over 36%.
 
+## On real nodes
+
+`decision-overload` ran three times side by side on a quiet 32-core machine, each with three nodes on two CPUs and six clients on eight more. Its search began at 9,000 decisions a second and ended at two misses, and it had two peaks.
+Goodput is the mean of all 8 s of a peak. A time limit cut off the first run's last pause.
+
+| capacity, decisions a second | goodput at twice that | % timely in each second after one node's pause | after all nodes' pause |
+| --- | --- | --- | --- |
+| 18,100 | 1.03; 0.93 | 50, 72, 77, 95, 100, 100 | |
+| 18,100 | 1.00; 0.84 | 25, 71, 55, 78, 77, 97 | 54, 100, 100, 100, 100, 100 |
+| 9,000, since stalls ended the search | 1.62; 1.86 | 43, 96, 73, 100, 100, 100 | 82, 100, 100, 100, 100, 100 |
+
+With four clients on four CPUs of a busy machine, goodput was 0.65 and 0.79. There a fifth to a third of the decisions were late without being shed, probably in the saturated clients.
+
+**Open.** One node's pause causes elections, and the leaderships return to it 2 s after it has caught up. Recovery from that takes 3 to 5 s, and the cause was not traced.
+
 ## What failed
 
 The first real runs had a goodput of 0.31 and 0.47. The count of expired positions leaked: an answer that still awaited clock readings at its decision's end was added, and never removed.

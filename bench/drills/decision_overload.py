@@ -33,7 +33,7 @@ views:
       amount_max_24h: {{stream: payments, function: max, value: amount_minor, window: 24h}}
       other_count_1h: {{stream: payments, function: count_distinct, value: {other}, window: 1h}}
 """ for entity, other in (("card", "merchant_id"), ("device", "card_id"), ("merchant", "card_id")))
-CLIENT_COUNT = 4
+CLIENT_COUNT = 6
 TIMEOUT_MS = 100
 MIN_TIMELY_SHARE = 0.9
 MIN_GOODPUT_SHARE = 0.85
@@ -78,7 +78,7 @@ class DecisionLoad:
 @contextmanager
 def start_load(url: str, class_path: str) -> Iterator[DecisionLoad]:
     command = [
-        "bash", "-c", 'source scripts/find-jdk.sh && require_jdk && exec "$JAVA_HOME/bin/java" "$@"', "-", "-Xms2g", "-Xmx2g",
+        "bash", "-c", 'source scripts/find-jdk.sh && require_jdk && exec "$JAVA_HOME/bin/java" "$@"', "-", "-Xms6g", "-Xmx6g",
         "-XX:+UseZGC", "-XX:+AlwaysPreTouch", "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow", "-cp", class_path, str(Path(__file__).with_name("DecisionLoad.java")),
         url, str(CLIENT_COUNT)]
@@ -134,7 +134,7 @@ def check_pause(cluster: Cluster, load: DecisionLoad, capacity: float, node_ids:
 
 
 def run_decision_overload(drill: Drill) -> None:
-    """Twice the capacity for decisions with `write`, and pauses beside retries. Pin the nodes to a third of the CPUs."""
+    """Twice the capacity for decisions with `write`, and pauses beside retries. Pin the nodes to two of ten CPUs."""
     with open_cluster(drill, node_java_options="-Xmx2400m") as cluster:
         cluster.fetch_json(1, "/v1/pipeline", PIPELINE)
         with start_load(cluster.get_url(1), f"{REPOSITORY_ROOT}/target/dist/current/*") as load:
