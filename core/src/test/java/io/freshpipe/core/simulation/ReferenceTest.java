@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a reversal copies from its payment, and the bucket in which it counts. */
 class ReferenceTest {
@@ -280,6 +281,51 @@ class ReferenceTest {
         .map(ReadResult::status)
         .containsExactly(ReadStatus.FRESH, ReadStatus.SKIPPED);
     assertThat(decision.results().getFirst().key()).isEqualTo("d");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A copied field is an ordinary one, so its failure field causes no evaluation error",
+      withExceptions = UnmarkedFeatureException.class)
+  void featureOfACopiedFailedLookupIsIncomplete() {
+    nodes.applyPipeline(
+        1,
+        """
+        views: {scores: {version: 1, entity: card, features: {count: {stream: orders, function: count, window: 7d}}, derived: {score: 1 % count}}}
+        """);
+    nodes.waitUntilReady("scores", 1);
+    nodes.applyPipeline(
+        1,
+        """
+        streams:
+          orders: {fields: {score: long}, lookups: {score: {view: scores, key: card, feature: score}}}
+          disputes:
+            retention: 40d
+            fields: {payment_id: string, card: string, score: long, is_unknown: boolean}
+            keys: {card: card}
+            reference: {stream: orders, key: payment_id, fields: {card: card, score: score, is_unknown: score_failed}}
+        views:
+          disputed:
+            version: 1
+            entity: card
+            features:
+              score_sum: {stream: disputes, function: sum, value: score, window: 7d}
+              unknown_count: {stream: disputes, function: count, where: is_unknown, window: 7d}
+        """);
+    nodes.waitUntilReady("disputed", 1);
+    writePayment("p", "c", 100, 1);
+    nodes.writeEvents(cluster.client, "disputes", List.of(createReversal("p", 0)));
+
+    Features features = readFeatures("disputed", "c");
+
+    assertThat(features.getValue("unknown_count")).isEqualTo(1L);
+    if (!features.getIncompleteFeatures().contains("score_sum")) {
+      throw new UnmarkedFeatureException();
+    }
+  }
+
+  private static final class UnmarkedFeatureException extends RuntimeException {
+    private static final long serialVersionUID = 1;
   }
 
   @Test
