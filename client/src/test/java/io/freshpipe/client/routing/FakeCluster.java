@@ -2,7 +2,11 @@ package io.freshpipe.client.routing;
 
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 
+import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.Fixtures;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadOptions;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.AppendRound;
@@ -31,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -180,6 +185,17 @@ final class FakeCluster implements ClientTransport {
       runStep(end);
     }
     return Objects.requireNonNull(result.get(), "no result within " + timeoutMillis + " ms");
+  }
+
+  /** Decides on a payment of one card, and returns the result that arrives by its timeout. */
+  DecisionContext awaitDecision(long timeoutMillis) {
+    EncodedEvent event =
+        core.getEncoder().encode("payments", Fixtures.createEvent("e1"), OptionalLong.empty());
+    ReadOptions options = ReadOptions.DEFAULT.withTimeout(Duration.ofMillis(timeoutMillis));
+    return awaitResult(
+        timeoutMillis + 1,
+        callback ->
+            core.decide(event, false, List.of(KeyRead.ofEvent("cards")), options, callback));
   }
 
   void scheduleTask(long delay, Runnable task) {

@@ -4,16 +4,9 @@ import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.DecisionContext;
-import io.freshpipe.client.EncodedEvent;
-import io.freshpipe.client.Fixtures;
-import io.freshpipe.client.KeyRead;
-import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.protocol.message.Request;
-import java.time.Duration;
-import java.util.List;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 /** The {@code latest} read of a decision with a timeout of 90 ms, whose leader is node 1. */
@@ -25,7 +18,7 @@ class FallbackReadTest {
     cluster.nodes.forEach(node -> node.delay = 35 * MILLISECOND);
     cluster.getNode(1).isPaused = true;
 
-    DecisionContext decision = decide();
+    DecisionContext decision = cluster.awaitDecision(90);
 
     assertThat(decision.getStatus()).isEqualTo(ReadStatus.FRESH);
     assertThat(decision.write().status()).isEqualTo(WriteStatus.UNKNOWN);
@@ -36,7 +29,7 @@ class FallbackReadTest {
   void slowLeaderGetsNoLatestRead() {
     cluster.getNode(1).delay = 200 * MILLISECOND;
 
-    assertThat(decide().getStatus()).isEqualTo(ReadStatus.FRESH);
+    assertThat(cluster.awaitDecision(90).getStatus()).isEqualTo(ReadStatus.FRESH);
     assertThat(cluster.getNode(1).reads).noneMatch(Request.Read::latest);
   }
 
@@ -47,7 +40,7 @@ class FallbackReadTest {
     cluster.nodes.forEach(node -> node.delay = 10 * MILLISECOND);
     cluster.getNode(1).delay = 85 * MILLISECOND;
 
-    DecisionContext decision = decide();
+    DecisionContext decision = cluster.awaitDecision(90);
 
     assertThat(decision.getStatus()).isEqualTo(ReadStatus.FRESH);
     assertThat(decision.results().get(0).beforeWrite()).isFalse();
@@ -68,23 +61,9 @@ class FallbackReadTest {
           };
     }
 
-    assertThat(decide().results().get(0).nodeId()).isEqualTo(3);
+    assertThat(cluster.awaitDecision(90).results().get(0).nodeId()).isEqualTo(3);
     cluster.runFor(1000);
 
     assertThat(cluster.nodes).allMatch(node -> cluster.core.getQueueLength(node.id) == 0);
-  }
-
-  private DecisionContext decide() {
-    EncodedEvent event =
-        cluster
-            .core
-            .getEncoder()
-            .encode("payments", Fixtures.createEvent("e1"), OptionalLong.empty());
-    ReadOptions options = ReadOptions.DEFAULT.withTimeout(Duration.ofMillis(90));
-    return cluster.awaitResult(
-        91,
-        callback ->
-            cluster.core.decide(
-                event, false, List.of(KeyRead.ofEvent("cards")), options, callback));
   }
 }

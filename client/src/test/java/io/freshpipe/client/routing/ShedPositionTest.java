@@ -4,16 +4,9 @@ import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.DecisionContext;
-import io.freshpipe.client.EncodedEvent;
-import io.freshpipe.client.Fixtures;
-import io.freshpipe.client.KeyRead;
-import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.protocol.message.Request;
-import java.time.Duration;
-import java.util.List;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -28,7 +21,7 @@ class ShedPositionTest {
 
   @Test
   void readIsRefusedWithNoLatestRead() {
-    DecisionContext decision = decide();
+    DecisionContext decision = cluster.awaitDecision(400);
 
     assertThat(decision.write().status()).isEqualTo(WriteStatus.ACCEPTED);
     assertThat(decision.getStatus()).isEqualTo(ReadStatus.REFUSED);
@@ -41,25 +34,11 @@ class ShedPositionTest {
     cluster.getNode(1).delay = 370 * MILLISECOND;
     cluster.nodes.forEach(node -> node.offset = 0);
 
-    DecisionContext decision = decide();
+    DecisionContext decision = cluster.awaitDecision(400);
 
     assertThat(cluster.nodes)
         .anyMatch(node -> node.id != 1 && node.reads.stream().anyMatch(Request.Read::latest));
     assertThat(decision.write().status()).isEqualTo(WriteStatus.ACCEPTED);
     assertThat(decision.getStatus()).isEqualTo(ReadStatus.REFUSED);
-  }
-
-  private DecisionContext decide() {
-    EncodedEvent event =
-        cluster
-            .core
-            .getEncoder()
-            .encode("payments", Fixtures.createEvent("e1"), OptionalLong.empty());
-    ReadOptions options = ReadOptions.DEFAULT.withTimeout(Duration.ofMillis(400));
-    return cluster.awaitResult(
-        500,
-        callback ->
-            cluster.core.decide(
-                event, false, List.of(KeyRead.ofEvent("cards")), options, callback));
   }
 }
