@@ -38,6 +38,8 @@ On twelve machines, nine leaderships reached one node together, a second before 
 
 So `LeadershipSlowStart` returns one leadership, and twice as many every 2 s. A leadership also no longer moves to its second choice just because it ranks higher.
 
+At 0.7 of that load, with 20% of the CPUs taken, one run without the slow start had 71 late decisions at the return, and one with it had none. The second also had the [early election](one-node-failure.md#a-crashed-process), and 150 late at the crash instead of 375.
+
 ## Noise
 
 Twelve eight-core machines at their limit made 441 transfers in 70 s, although every loop was 80 to 97% busy. A load is a mean of half a second, so some peer was always briefly under 80% and 20 points less busy.
