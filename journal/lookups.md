@@ -51,7 +51,7 @@ A plain `FRESH` read would save that poll. It was declined, since a payment righ
 
 | feature | meaning |
 | --- | --- |
-| Replay, training sets, added keys, splits, restores | They read or copy the stored value, and look nothing up. |
+| Replay, training sets, added keys, splits, restores | They read or copy the stored value, and look nothing up. A restored topic's later records are looked up again, so it [waits for the operator](bugs/backup-and-restore/restored-topic-looks-up-lost-rows.md). |
 | Backfill | It takes both fields from its input. Today's row would leak the future into old events. |
 | Resends | The first copy wins. `FieldHasher` omits both fields, so another value is no conflict. If a first attempt reached only some keys, and the row changed before the application's resend, the keys keep different values. |
 | Erasure | A looked-up value is part of its event, and goes with it. `LookupCheck` refuses a source that can hold an entity's key. Other values of an erased row stay in the events that copied them. |

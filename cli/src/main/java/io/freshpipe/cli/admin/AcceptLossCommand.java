@@ -23,6 +23,7 @@ import tools.jackson.databind.json.JsonMapper;
       "Accepts that Kafka deleted records of a stream's topic before they were read, or that a restore may have skipped some.",
       "Without such a loss, it stores as invalid the records that wait for a missing or unusable schema.",
       "The stream's views become fresh without those events, so backfill them first.",
+      "After a restore, it first releases a topic that waits until you have resent what its stream's lookups or reference read.",
       "With --object, it discards the events of a lost segment in the object store, and returns once all rows are rebuilt without them."
     },
     footer = {

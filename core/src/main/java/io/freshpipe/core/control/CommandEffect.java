@@ -140,13 +140,23 @@ record CommandEffect(
       case AdminCommand.Erase erase -> ErasureCommand.computeEffect(erase, metadata, timeMillis);
       case AdminCommand.EndTopicLoad end -> TopicLoads.endLoad(end, metadata.catalog());
       case AdminCommand.AcceptRestoreLoss accept ->
-          changeCatalog(
-              "accepted that the stream may lack records or values that its topics delivered after the restored backup",
-              LaterTopics.acceptLoss(metadata.catalog(), accept.stream()));
+          acceptRestoreLoss(accept.stream(), metadata.catalog(), timeMillis);
       case AdminCommand.SetLeaderZones set ->
           LeaderZonesCommand.computeEffect(set.zones(), metadata);
       case Drain drain -> drainNode(drain.nodeId(), metadata);
     };
+  }
+
+  private static CommandEffect acceptRestoreLoss(
+      String streamName, Catalog catalog, long timeMillis) {
+    Catalog released = LaterTopics.releaseLookupHold(catalog, streamName, timeMillis);
+    return released == null
+        ? changeCatalog(
+            "accepted that the stream may lack records or values that its topics delivered after the restored backup",
+            LaterTopics.acceptLoss(catalog, streamName))
+        : changeCatalog(
+            "the stream's topic no longer waits for what its lookups or its reference read; 'freshpipe status' shows any further step of the restore",
+            released);
   }
 
   MetadataDelta toDelta(long commandId, ClusterMetadata base, long timeMillis) {

@@ -21,10 +21,20 @@ public final class LaterTopics {
 
   private LaterTopics() {}
 
-  /** Adds the changes of {@code laterCatalogs} to {@code restored}, a backup's at that time. */
+  /**
+   * Adds the changes of {@code laterCatalogs} to {@code restored}, a backup's at that time. What a
+   * topic's lookups read may have had later writes even if there is no later catalog.
+   */
   public static Catalog recordChanges(
       Catalog restored, List<Catalog> laterCatalogs, long timeMillis) {
     Map<String, LaterChanges> changesByName = new HashMap<>(restored.getLaterChanges());
+    for (StreamSchema stream : restored.streams()) {
+      List<String> lookupInputs = RestoredTopicHold.listLookupInputs(stream);
+      if (stream.getTopic().hasReader() && !lookupInputs.isEmpty()) {
+        changesByName.merge(
+            stream.name(), LaterChanges.ofLookupInputs(lookupInputs), LaterChanges::merge);
+      }
+    }
     for (Catalog laterCatalog : laterCatalogs) {
       for (StreamSchema later : laterCatalog.streams()) {
         StreamSchema stream = restored.findStream(later.name());
@@ -81,8 +91,8 @@ public final class LaterTopics {
   }
 
   /**
-   * Records the topics that {@code applied} ends or starts after the restore of a cold copy. One
-   * that ends while it is held has unread records.
+   * Records the topics that {@code applied} ends or starts after a restore. One that ends while it
+   * is held until {@code accept-loss} has unread records.
    *
    * @param mayRepeatApply whether a new topic may be one that the source has read. It is held, and
    *     with {@code start: latest} it also skips records.
@@ -94,7 +104,7 @@ public final class LaterTopics {
       StreamSchema earlier = previous.findStream(stream.id());
       LaterChanges changes = changesByName.get(stream.name());
       if (changes != null
-          && changes.isUnknown()
+          && (changes.isUnknown() || changes.lookupInputs() != null)
           && earlier != null
           && earlier.getTopic().hasReader()
           && hasEnded(TopicKey.of(earlier), stream)) {
@@ -160,6 +170,21 @@ public final class LaterTopics {
       }
     }
     return replaceChanges(catalog, changesByName);
+  }
+
+  /**
+   * Ends only the wait of {@code streamName} for its lookups' inputs, since the operator needs any
+   * other hold or report until its own step is done. Returns null if it has no such wait.
+   */
+  public static @Nullable Catalog releaseLookupHold(
+      Catalog catalog, String streamName, long timeMillis) {
+    Map<String, LaterChanges> changesByName = new HashMap<>(catalog.getLaterChanges());
+    LaterChanges changes = changesByName.get(streamName);
+    if (changes == null || changes.lookupInputs() == null) {
+      return null;
+    }
+    changesByName.put(streamName, changes.withoutLookupInputs());
+    return updateCatalog(catalog.withLaterChanges(changesByName), timeMillis);
   }
 
   /** Removes the entry and the source of {@code streamName}. */

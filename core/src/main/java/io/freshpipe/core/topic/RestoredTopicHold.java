@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a restored cluster from reading a topic until the stream accepts all that it accepted in
- * the source after the backup. Each record is read once, so those values or events would be lost.
+ * the source after the backup. Each record is read once, so those values or events would be lost. A
+ * stream with lookups or a reference also waits until the operator has resent what they read.
  */
 public final class RestoredTopicHold {
   private RestoredTopicHold() {}
@@ -23,13 +24,26 @@ public final class RestoredTopicHold {
    */
   static LaterChanges describeStream(
       StreamSchema later, long timeMillis, boolean hasTopicChange, boolean hasIgnoredFields) {
+    List<String> lookupInputs = listLookupInputs(later);
     return new LaterChanges(
         listNames(later),
         hasIgnoredFields || !later.rejectsUnknownFields(),
         later.retentionMillis(),
         computeStartTime(later, timeMillis),
         hasTopicChange,
-        /* isUnknown= */ false);
+        /* isUnknown= */ false,
+        lookupInputs.isEmpty() ? null : lookupInputs);
+  }
+
+  /** Returns what the reference and the lookups of {@code stream} read, such as "table cards". */
+  static List<String> listLookupInputs(StreamSchema stream) {
+    return Stream.concat(
+            Stream.ofNullable(stream.reference()).map(reference -> "stream " + reference.stream()),
+            stream.listActiveLookups().stream()
+                .flatMap(lookup -> lookup.listSources().stream())
+                .map(source -> (source.isTable() ? "table " : "view ") + source.name()))
+        .distinct()
+        .toList();
   }
 
   /**
@@ -38,9 +52,17 @@ public final class RestoredTopicHold {
    */
   public static @Nullable String findWaitReason(
       LaterChanges changes, StreamSchema stream, long timeMillis) {
+    if (changes.lookupInputs() != null) {
+      return "the stream's records take values from %s, which may lack the writes since the restored backup; apply any later pipeline change again, resend or backfill those writes, then run 'freshpipe accept-loss %s'"
+          .formatted(String.join(" and ", changes.lookupInputs()), stream.name());
+    }
     if (changes.isUnknown()) {
-      return "a cold copy was restored, and records that are read without the stream's later fields, keys and settings lose their values; apply any such change again, then run 'freshpipe accept-loss %s'"
-          .formatted(stream.name());
+      return "a cold copy was restored, and records that are read without the stream's later fields, keys and settings lose their values; apply any such change again, %sthen run 'freshpipe accept-loss %s'"
+          .formatted(
+              listLookupInputs(stream).isEmpty()
+                  ? ""
+                  : "resend or backfill the later writes that its lookups or its reference read, ",
+              stream.name());
     }
     List<String> missingNames = new ArrayList<>(changes.names());
     missingNames.removeAll(listNames(stream));

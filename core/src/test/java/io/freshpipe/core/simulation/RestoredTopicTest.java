@@ -37,6 +37,9 @@ class RestoredTopicTest {
   private static final String NEW_STREAM =
       "retention: 1d, fields: {card: string}, keys: {card: card}";
 
+  private static final String LOOKUP =
+      "fields: {category: string}, lookups: {category: {table: shops, key: card, field: category}}";
+
   private final ObjectStorage storage = StoreFixture.createStorage(false);
   private final SlowStore store = new SlowStore(storage.store(), () -> {});
   private final StoreFixture original = new StoreFixture(1, 3, storage, null);
@@ -333,6 +336,91 @@ class RestoredTopicTest {
 
     assertThat(LaterTopics.acceptLoss(catalog.withStreams(List.of(stream)), "payments").streams())
         .allMatch(accepted -> accepted.sources().isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void topicWithALookupWaitsUntilItIsReleased(boolean restoresLatest) throws IOException {
+    applyTable(original);
+    applyStream(original, "payments", LOOKUP + ", " + formatTopic("a"));
+    String id = createBackup(original);
+    StoreFixture copy = restoreCluster(restoresLatest ? "latest" : id);
+
+    applyStream(copy, "payments", "fields: {fee: long}");
+    assertThat(findWaitReason(copy, "payments"))
+        .contains("table shops", "resend", "freshpipe accept-loss payments");
+
+    acceptLoss(copy, "payments");
+    assertThat(getCatalog(copy).getLaterChanges()).isEmpty();
+  }
+
+  @Test
+  void topicWithAReferenceWaitsWhileItsReferencedStreamIsResent() throws IOException {
+    applyStream(
+        original,
+        "refunds",
+        "retention: 1d, fields: {card: string, paid_at: long}, keys: {card: card}, reference: {stream: payments, key: card, fields: {paid_at: event_time}}, "
+            + formatTopic("a"));
+    StoreFixture copy = restoreCluster(createBackup(original));
+
+    assertThat(findWaitReason(copy, "refunds")).contains("stream payments");
+    assertThat(getCatalog(copy).getLaterChanges()).containsOnlyKeys("refunds");
+    assertThat(readStatus(copy)).isEqualTo(ReadStatus.FRESH);
+  }
+
+  @Test
+  void streamWithoutATopicOrAnActiveLookupDoesNotWait() throws IOException {
+    applyTable(original);
+    applyStream(original, "payments", LOOKUP);
+    assertThat(readCatalog(createBackup(original)).getLaterChanges()).isEmpty();
+
+    applyStream(original, "payments", "lookups: {category: none}, " + formatTopic("a"));
+    assertThat(readCatalog(createBackup(original)).getLaterChanges()).isEmpty();
+  }
+
+  @Test
+  void laterLookupWaitsAfterItsApply() throws IOException {
+    applyStream(original, "payments", formatTopic("a"));
+    String id = createBackup(original);
+    applyTable(original);
+    applyStream(original, "payments", LOOKUP);
+    StoreFixture copy = restoreCluster(id);
+
+    applyTable(copy);
+    applyStream(copy, "payments", LOOKUP);
+
+    assertThat(findWaitReason(copy, "payments")).isNotNull().contains("table shops");
+  }
+
+  @Test
+  void releaseKeepsTheWaitForALaterField() throws IOException {
+    applyTable(original);
+    applyStream(original, "payments", LOOKUP + ", " + formatTopic("a"));
+    String id = createBackup(original);
+    applyStream(original, "payments", "fields: {fee: long}");
+    StoreFixture copy = restoreCluster(id);
+
+    acceptLoss(copy, "payments");
+
+    assertThat(findWaitReason(copy, "payments")).contains("[fee]");
+  }
+
+  @Test
+  void removalOfATopicThatWaitsForItsLookupsIsReported() throws IOException {
+    applyTable(original);
+    applyStream(original, "payments", LOOKUP + ", " + formatTopic("a"));
+    StoreFixture copy = restoreCluster(createBackup(original));
+
+    applyStream(copy, "payments", formatTopic("none"));
+
+    assertThat(readStatus(copy)).isNotEqualTo(ReadStatus.FRESH);
+  }
+
+  private static void applyTable(StoreFixture cluster) {
+    runCommand(
+        cluster,
+        new AdminCommand.Apply(
+            "tables: {shops: {key: shop, fields: {shop: string, category: string}}}", 0));
   }
 
   /** Leaves the store with the new metadata, and with the tails from before the changes. */

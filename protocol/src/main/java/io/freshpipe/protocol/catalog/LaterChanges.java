@@ -2,6 +2,7 @@ package io.freshpipe.protocol.catalog;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a restore found in its source's later catalogs about the streams with one name.
@@ -13,6 +14,9 @@ import java.util.stream.Stream;
  *     offsets, so the restored cluster cannot verify that it reads every record that its source
  *     read.
  * @param isUnknown whether a cold copy was restored, which has no later catalogs
+ * @param lookupInputs what the lookups and the reference read, which may lack later writes until
+ *     the operator has resent them. It is null instead of empty, since the encoding of an entry
+ *     without any is part of earlier restores' ids.
  */
 public record LaterChanges(
     List<String> names,
@@ -20,12 +24,14 @@ public record LaterChanges(
     long retentionMillis,
     long minEventTime,
     boolean hasTopicChange,
-    boolean isUnknown) {
+    boolean isUnknown,
+    @Nullable List<String> lookupInputs) {
   public static final LaterChanges UNKNOWN =
-      new LaterChanges(List.of(), false, 0, Long.MAX_VALUE, false, /* isUnknown= */ true);
+      new LaterChanges(List.of(), false, 0, Long.MAX_VALUE, false, /* isUnknown= */ true, null);
 
   public static final LaterChanges TOPIC_CHANGE =
-      new LaterChanges(List.of(), false, 0, Long.MAX_VALUE, /* hasTopicChange= */ true, false);
+      new LaterChanges(
+          List.of(), false, 0, Long.MAX_VALUE, /* hasTopicChange= */ true, false, null);
 
   /**
    * The entry in {@link StreamSchema#sources} for {@code hasTopicChange}. Nothing reports for it,
@@ -33,6 +39,10 @@ public record LaterChanges(
    * which is the only way in which release 0.3.0 can remove it.
    */
   public static final String SOURCE_NAME = "restore.topics";
+
+  public static LaterChanges ofLookupInputs(List<String> lookupInputs) {
+    return new LaterChanges(List.of(), false, 0, Long.MAX_VALUE, false, false, lookupInputs);
+  }
 
   /** Also accepts the name that earlier builds of 0.4.0 have stored. */
   public static boolean isSourceName(String name) {
@@ -46,6 +56,23 @@ public record LaterChanges(
         Math.max(retentionMillis, other.retentionMillis),
         Math.min(minEventTime, other.minEventTime),
         hasTopicChange || other.hasTopicChange,
-        isUnknown || other.isUnknown);
+        isUnknown || other.isUnknown,
+        lookupInputs == null && other.lookupInputs == null
+            ? null
+            : Stream.concat(Stream.ofNullable(lookupInputs), Stream.ofNullable(other.lookupInputs))
+                .flatMap(List::stream)
+                .distinct()
+                .toList());
+  }
+
+  public LaterChanges withoutLookupInputs() {
+    return new LaterChanges(
+        names,
+        ignoresUnknownFields,
+        retentionMillis,
+        minEventTime,
+        hasTopicChange,
+        isUnknown,
+        null);
   }
 }
