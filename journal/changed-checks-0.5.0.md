@@ -47,3 +47,43 @@ The client accepts a looser bound to save clock requests. docs/guarantees.md say
 `ClientHistory`, `NodeLoopOrderTest`, `StallingNodesTest`, `StalledPartitionTest` and the workloads have no changed line. `HedgeBudgetTest` was renamed to `AttemptBudgetTest`.
 
 The simulator's check that a split partition takes only its own keys exempts a rekey's release marker, which has no key. Four of 2,500 seeds failed only on that record. A second review (a model) found that no other record matches.
+
+## After e7393914
+
+Another review (a model) that wrote none of the changes read the diffs of the tests, checkers, drills, workloads and mutations. It ran the 38 mutations whose definition changed, and each was detected.
+The only removed one, `session-read-flushes`, went with its code; its successor `session-read-polls` is detected. The README's known issues and the `@ExpectedToFail` tests match.
+
+### Weaker, and restored
+
+| Check | What was lost, and what it requires now |
+| --- | --- |
+| `IdleReplicaTest` | A median allowed 7 of 15 samples to visit every replica. It allows 5, the count at e7393914 too. |
+| `OverloadedLeaderTest` | The peers' load after the recovery had fallen from 0.6 to 0.1. Both run. |
+| `RetransmissionRateTest` | Detection and recovery had 10 samples each. They have 5 again. |
+| `KeyChanges` | One damaged page postponed the whole search for an erased key by up to 180 s. A copy in a readable file fails at once again. |
+| `LookupIntegrationTest` | The refused `apply` must have a nonzero exit code. |
+| `TopicIntegrationTest` | "Not `FRESH`" also accepted a response with no result. The row must be `STALE` or `REFUSED`. |
+
+### Weaker, and kept
+
+| Check | Why |
+| --- | --- |
+| `OverloadedLeaderTest` | Busy peers return 20 leaderships within 13 s, not 5, since they do so in doubling steps. docs/guarantees.md says so. |
+| `DecisionLatencyTest` | The limits rose from 22 and 30 ms to 25 and 33 when replies began to share frames. The median is 23.1 ms and p99 30.1. It still detects two syncs in turn (`decision-syncs-overlap`). |
+| The bench's oracle | It skips a feature that reads a lookup while the answer marks it incomplete, so it cannot detect a false mark. Only `lookups.yaml` has such features. `incomplete_answer_count` now counts the marked answers. |
+| The `decision-overload` drill | It is new. Its generator grew from four clients to six, with more CPUs and heap, after [goodput of 0.65 and 0.79](client-overload.md#on-real-nodes). Its limits are unchanged. |
+| `far-clock-is-not-awaited` | This new mutation was removed although its rule remains in `ClockReadings.isPending`. It survives `RegionsTest`, so that rule for latency needs a test. |
+
+### As strict
+
+| Check | Why |
+| --- | --- |
+| `--decision-timeout` | Timely still means `FRESH` within the deadline from the due time. That includes a `latest` read in place of a position, and an unacknowledged write, so compare runs with `timely_fallback_count` and `timely_unacknowledged_count`. |
+| `BackupRepairTest` | The assertions are unchanged, on three seeds. The former tuning could seal before the assertion that no segment exists. |
+| `DecisionOrderTest` | An overtaken position takes the later answer, so its exact count is 1, not 2. That answer has its payment. |
+| `FlushPacerTest`, `JvmThreadsTest`, `NodeConfigFileTest`, `RowLocatorTest`, `ColdReplicaTest`, `TokenFileTest` | They follow intended changes: staggered flushes, the collector's priority, shard counts, locators of small bases, sampling by block, and dots in names. |
+| `LargeCatalogTest`, `LargeAnswerBudgetTest`, `DecisionAdmissionTest` | The limits are unchanged. The last allows 3 s to recover, not 5. |
+| Six removed `@ExpectedToFail` marks | Three of `ExportCursorIntegrationTest` and that of `ManyViewsTest` keep their assertions. The other two are restored above. |
+| `ArchitectureTest` | It ignores class names in string literals, and checks two more modules. |
+| `node-faults`, `zone-faults` | Their load lasts 300 s, not 240. Their limits are unchanged. |
+| `summarize.py` | A replay ends when each node first finishes it, so a later crash's repair does not count. |

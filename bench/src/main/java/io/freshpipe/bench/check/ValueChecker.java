@@ -36,6 +36,7 @@ final class ValueChecker {
   private long comparedAnswerCount;
   private long comparedValueCount;
   private long undecidedAnswerCount;
+  private long incompleteAnswerCount;
 
   ValueChecker(Workload workload, Consumer<Violation> violations) {
     this.violations = violations;
@@ -100,6 +101,9 @@ final class ValueChecker {
       return;
     }
     comparedAnswerCount++;
+    if (answer.features().get().containsKey(ViewOracle.INCOMPLETE_FEATURES)) {
+      incompleteAnswerCount++;
+    }
     comparedValueCount += oracles.get(answer.view().id()).getValueCount();
     checkedVersions.add(answer.view().name() + "/" + answer.version());
     if (!mismatches.get().isEmpty()) {
@@ -114,6 +118,7 @@ final class ValueChecker {
     counts.put("value_checked_answer_count", comparedAnswerCount);
     counts.put("checked_value_count", comparedValueCount);
     counts.put("undecided_answer_count", undecidedAnswerCount);
+    counts.put("incomplete_answer_count", incompleteAnswerCount);
   }
 
   Set<String> getCheckedVersions() {

@@ -149,6 +149,7 @@ class HistoryCheckerTest {
     assertThat(finishChecks()).isEmpty();
     assertThat(checker.getCounts())
         .containsEntry("checked_answer_count", 2998L)
+        .containsEntry("incomplete_answer_count", 0L)
         .containsEntry("undecided_answer_count", 0L);
     assertThat(checker.getCounts().get("value_checked_answer_count")).isEqualTo(2998);
   }

@@ -149,6 +149,7 @@ class LookupIntegrationTest extends SharedClusterTest {
           fixture.runCommand(
               "apply", fixture.writeFile("legacy.yaml", PIPELINE.replace("NAME", "legacy")));
 
+      assertThat(result.exitCode()).isNotZero();
       assertThat(result.errors())
           .contains("Java client", socket.getLocalPort() + " (token", "--force");
     }

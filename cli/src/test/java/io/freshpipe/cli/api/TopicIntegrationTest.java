@@ -205,7 +205,7 @@ class TopicIntegrationTest {
                 .json()
                 .at("/results/0/status")
                 .asString())
-        .isNotEqualTo("FRESH");
+        .isIn("STALE", "REFUSED");
 
     fixture.runSuccessfully("drop", "--table", "unblocked");
 

@@ -25,7 +25,7 @@ class IdleReplicaTest {
     nodes.timeline.runFor(5 * SECOND);
   }
 
-  /** A node's report visits every replica about once a second, so this takes the median. */
+  /** A node's report visits every replica every 600 ms, so in 5 of the 15 samples. */
   @Test
   void mostReplicasAreNotVisitedInAFifthOfASecond() {
     long[] visitedCounts = new long[15];
@@ -35,9 +35,9 @@ class IdleReplicaTest {
       visitedCounts[i] =
           streamGroups(1).filter(group -> group.getProofNanos() > startNanos).count();
     }
-    Arrays.sort(visitedCounts);
 
-    assertThat(visitedCounts[visitedCounts.length / 2]).isLessThan(PARTITION_COUNT / 3);
+    assertThat(Arrays.stream(visitedCounts).filter(count -> count >= PARTITION_COUNT / 3))
+        .hasSizeLessThanOrEqualTo(5);
     assertThat(nodes.cluster.findProcess(1).getNode().findUnreadyReason()).isNull();
   }
 

@@ -15,21 +15,39 @@ import java.util.List;
 final class KeySearch {
   private KeySearch() {}
 
-  /** Returns the WALs, files and objects whose decoded contents have {@code key}. */
+  /**
+   * Returns the WALs, files and objects whose decoded contents have {@code key}.
+   *
+   * @throws IOException if a file is unreadable and no other has {@code key}
+   */
   static List<String> findCopies(
       SimulatedCluster cluster, List<SimulatedMachine> machines, String key) throws IOException {
-    List<String> copies = new ArrayList<>();
+    List<String> copies = findStoreCopies(cluster, key);
+    IOException readFailure = null;
     for (SimulatedMachine machine : machines) {
       if (machine.getDisk().hasTextInWal(key)) {
         copies.add("WAL of node " + machine.getId());
       }
       MemoryFileStore files = machine.getDisk().getFiles();
       for (FileStore.FileInfo file : files.listAllFiles()) {
-        if (decodeFile(files, file).contains(key)) {
-          copies.add(file.name() + " of node " + machine.getId());
+        try {
+          if (decodeFile(files, file).contains(key)) {
+            copies.add(file.name() + " of node " + machine.getId());
+          }
+        } catch (IOException e) {
+          readFailure = e;
         }
       }
     }
+    if (readFailure != null && copies.isEmpty()) {
+      throw readFailure;
+    }
+    return copies;
+  }
+
+  private static List<String> findStoreCopies(SimulatedCluster cluster, String key)
+      throws IOException {
+    List<String> copies = new ArrayList<>();
     if (cluster.getObjectStorage() == null) {
       return copies;
     }

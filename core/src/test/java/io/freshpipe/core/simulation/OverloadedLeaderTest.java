@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Leaderships move only to nodes that have capacity for them, and under overload one by one. */
 final class OverloadedLeaderTest {
@@ -48,8 +50,11 @@ final class OverloadedLeaderTest {
     }
   }
 
-  @Test
-  void saturatedNodeYieldsOnlyToLessBusyPeersUntilItHasRecovered() {
+  /** Busy peers return the leaderships in doubling steps. */
+  @ParameterizedTest
+  @CsvSource({"0.1, 5", "0.6, 13"})
+  void saturatedNodeYieldsOnlyToLessBusyPeersUntilItHasRecovered(
+      double recoveredLoad, int returnSeconds) {
     try (DirectedCluster test = new DirectedCluster(3, PARTITION_COUNT)) {
       test.timeline.runFor(5 * SECOND);
 
@@ -63,8 +68,10 @@ final class OverloadedLeaderTest {
       // The metadata group moves too, and none moves twice.
       assertThat(getTransferCounts(test, 1).get(TransferReason.OVERLOAD)).isBetween(20L, 21L);
 
-      setLoopLoads(test, 0.1, 0.1, 0.1);
+      setLoopLoads(test, recoveredLoad, recoveredLoad, recoveredLoad);
       test.timeline.runFor(5 * SECOND);
+      assertThat(countLeaderships(test, 1)).isPositive();
+      test.timeline.runFor((returnSeconds - 5) * SECOND);
       assertThat(countLeaderships(test, 1)).isEqualTo(20);
     }
   }

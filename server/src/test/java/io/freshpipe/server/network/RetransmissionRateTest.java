@@ -22,7 +22,7 @@ class RetransmissionRateTest {
   private Totals totals = new Totals(0, 0);
 
   @ParameterizedTest
-  @CsvSource({"10, 2, true", "100, 5, false", "700, 2, false", "300000000, 60000000, true"})
+  @CsvSource({"10, 2, true", "100, 5, false", "700, 2, false", "600000000, 120000000, true"})
   void rateIsHighWhileATenthOfTheSegmentsIsRetransmitted(
       int segmentCount, int retransmissionCount, boolean expectsHighRate) {
     addSamples(segmentCount, retransmissionCount);
@@ -58,7 +58,7 @@ class RetransmissionRateTest {
   }
 
   private void addSamples(int segmentCount, int retransmissionCount) {
-    for (int sampleIndex = 0; sampleIndex < 10; sampleIndex++) {
+    for (int sampleIndex = 0; sampleIndex < 5; sampleIndex++) {
       totals =
           new Totals(
               totals.segmentCount() + segmentCount,
