@@ -15,6 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -52,8 +55,7 @@ class DataCompatibilityTest {
       // The pre-release has an older row format, which is folded again.
       List<Path> checkpoints =
           archivePath.endsWith("0.1.0-pre.zip") ? List.of() : listCheckpoints();
-      fixture.startNodes();
-      checkpoints.forEach(DataCompatibilityTest::assertConverted);
+      startNodesAndAssertConversion(fixture, checkpoints);
       if (expected.has("served_results")) {
         assertInvalidRecordIsListedAndCleared(fixture);
       }
@@ -232,10 +234,25 @@ class DataCompatibilityTest {
     }
   }
 
-  /** A fold from history would not end at exactly the checkpoint's offset. */
-  private static void assertConverted(Path checkpoint) {
-    String baseName = checkpoint.getFileName().toString().replace(".checkpoint", ".base");
-    assertThat(checkpoint.getParent().resolveSibling("bases").resolve(baseName)).exists();
+  /**
+   * A fold from history would not end at exactly a checkpoint's offset. The migration of the event
+   * order replaces some converted bases within a second, so they are polled during the start.
+   */
+  private static void startNodesAndAssertConversion(ClusterFixture fixture, List<Path> checkpoints)
+      throws Exception {
+    Set<Path> missingBases = ConcurrentHashMap.newKeySet();
+    for (Path checkpoint : checkpoints) {
+      String baseName = checkpoint.getFileName().toString().replace(".checkpoint", ".base");
+      missingBases.add(checkpoint.getParent().resolveSibling("bases").resolve(baseName));
+    }
+    try (var executor = Executors.newSingleThreadScheduledExecutor()) {
+      var _ =
+          executor.scheduleWithFixedDelay(
+              () -> missingBases.removeIf(Files::exists), 0, 10, TimeUnit.MILLISECONDS);
+      fixture.startNodes();
+    }
+    missingBases.removeIf(Files::exists);
+    assertThat(missingBases).isEmpty();
   }
 
   /** Replaces the new cluster's id and data directories with the archive's. */
