@@ -17,7 +17,7 @@ So the tail was ours, and not the hypervisor's, as [we had assumed](paced-cluste
 | Loading the row | 0 | | |
 
 A kernel trace showed that the disks took 0.3 to 3 ms at p99. The 64 ms of a sync were its callback's wait for the loop.
-Once or twice a second a loop did not sleep for 35 to 300 ms, since it shared its CPUs with the network's tunnel and, in a third of the cases, a young collection.
+Once or twice a second a loop did not sleep for 35 to 300 ms, since it shared its CPUs with the network's tunnel and, in a quarter of the cases, a young collection.
 The loop ran callbacks in their order of arrival, and its duty cycle after them. So each of a decision's six passes waited for the whole backlog.
 
 ## Changes

@@ -38,3 +38,42 @@ The client then multiplied those bursts: a few refusals lowered its limit, and i
 
 **Eight cores.** The nodes acknowledged all 415,000 events a second, with 1.9 of their cores idle. Replays were capped at 5x, and the run is not `valid`, since one reached 4.92x and a promotion was missing.
 The disks allow only a quarter of the keys. With that and a fifth of the seeded rate, rows are smaller than on day 35. At the full seeded rate, merges of the hard-linked history filled the disks within minutes.
+
+## Each step
+
+Each row is one run of about a minute with `--decision-timeout 90ms`, unless it says otherwise. Only rows that say so shared their machines, so differences between other rows include the machines'.
+A decision *without a position* was fresh and in time, but had `latest` reads in place of at least one `before_write` result. Its write was often still `UNKNOWN`.
+
+| machines | build, and what is new | late; the floor, % | without a position, % | p50, ms | mean on the leader, ms |
+| --- | --- | --- | --- | --- | --- |
+| 12 of 2 cores | 22f4b34c, with the default timeout | 10.5; 0 | 0 | 41 | 29.4 |
+| | e5696989: [one sync in the chain, and priorities](decision-chain.md); default timeout | 8.5; 3.0 | 0 | 33 | 17.9 |
+| | a2c7e65c, on the same machines: clients shed only in a lasting overload | 1.20; 0 | 3.6 | 28 | 17.3 |
+| | d3c12245: a leak in that limit fixed; longer leads | 0.38; 0 | 1.6 | 29 | 18.4 |
+| 12 of 8 cores | d3c12245, with 6 shards | 17.8; 0 | 19.6 | 65 | 33.1 |
+| | The same build and machines, with 4 shards | 8.1; 0.005 | 1.7 | 55 | 29.0 |
+| | a6702fd5, with 4 shards: clients and peers share frames | 1.34; 0 | 1.6 | 41 | 22.3 |
+| 100 of 2 cores | a6702fd5, for 270 s with a crash | 4.08; 0.93. At 15 quiet generators, 2.06 | 3.9 | 35 | 19.3 |
+
+No run had a violation or a refused write. The runs on two cores were `valid`, and those on eight were not.
+
+**On eight cores, packets were the limit.** A node received 18,700 data segments a second from clients and 9,700 from peers, and the tunnel's echo took 12 ms instead of 5. Four shards cut the peers' to 3,100, and shared frames the two to 10,700 and 2,300.
+
+## What stands in the way
+
+The target is 0.1%. On 100 machines:
+
+| measure | value |
+| --- | --- |
+| A node's two cores: computing; system calls; the tunnel; stolen; idle | 0.75; 0.17; 0.54; 0.10; 0.45 |
+| Its loop: running; in a run queue | 0.43; 0.20 |
+| Mean ms on the leader: queue; append; commit; readable | 1.8; 3.9; 14.0; 1.7 |
+| Late decisions that had neither an acknowledgment nor a fallback in time; that their client shed | 68%; 25% |
+| Decisions for each refused extra attempt | 17 |
+| Leadership transfers in 270 s; positions that were then or otherwise unavailable | 1,760; 143,000 of 46 million |
+| Late in the first three 10 s of load | 74; 56; 38% |
+
+- **The fallback rescues only about half of the decisions whose position is late.** It starts late, and needs a quorum and a permit of the attempt budget. Which of those fails has not been counted.
+- **A loop has little room.** At a load of 0.63, a young collection or 50 ms of steal time leaves a backlog that takes longer to drain than it took to form.
+- **Leaderships still move often,** 6.5 times a second. Whether that pays at this size was not tested by turning it off.
+- **The cold start lasts over a minute,** although the warm-up now covers writes. It reaches its limit of 40 s on two cores.

@@ -81,9 +81,27 @@ Nodes' progress is sampled every 10 s. A first summary gave 638 s for the card v
 - *The cold start* still has late decisions, and some writes of its first 10 s failed. [The warm-up](cold-start.md) covers only reads, and the generators are cold too.
 - No crash stalled writes for over 2.2 s. [The earlier stall](write-stall-after-crash.md) was already absent before its fix, in the first run, so its cause stays unconfirmed.
 
+## A hundred machines, after the shorter chain
+
+This is one run of b098b0db for 900 s, with the same three faults, on machines that were screened for steal time. A wait in the run's script expired, and ten generators were stopped during the read-back.
+So the run is not confirmed `valid`, and has no merged percentiles. The other ten found no violation. It has no control on the same machines.
+
+| | measured | limit |
+| --- | --- | --- |
+| Late; at eight quiet generators, % | 0.93; 0.043 | The floors: 0.63; 0.023 |
+| Decision p50; p99 at six generators, ms | 6.5-8.9; 22-36 | Their echoes: 5.2-7.5; 20-31 |
+| Acknowledgment p99.9 there; slowest of all, ms | 285-302; 1,301 | |
+| Late in the first three 10 s of load, % | 6.6; 5.3; 1.4 | 1.6; 4.5; 0.7 |
+| A node's cores: computing; system calls; outside the JVM; stolen; idle | 0.72; 0.15; 0.51; 0.11; 0.51 | |
+| The loop: running; waiting for a CPU | 0.40; 0.15 | [0.18](node-cpu.md) |
+| Replay; sealing | 0.31; 0.05 | |
+| Second at which 50%; 90%; all nodes had replayed the card view's version 3 | 388; 722; 792 | |
+
+The tail is shorter, but the loop costs as much as before. Replays got a quarter less CPU time than in the third run, and their nodes were further apart: 90% had finished after 722 s instead of 454. The cause was not traced.
+
 ## Decisions with `write`
 
-This is the largest gap. Each row is one run.
+[A later entry](decisions-on-separate-machines.md) refutes the explanation here. This was the largest gap. Each row is one run.
 
 | machines | build | late; the floor | p50, ms |
 | --- | --- | --- | --- |
