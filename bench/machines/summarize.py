@@ -24,6 +24,8 @@ REPORT_FIGURES = (
     "valid", "violation_count", "refused_write_count", "context_age_p50_ms", "context_age_p999_ms", "read_p50_ms", "read_p99_ms",
     "ack_p50_ms", "ack_p99_ms", "ack_p999_ms", "ack_max_ms", "client_frames_per_decision", "not_fresh_by_partition", "not_fresh_by_node")
 
+POSITION_COUNTER = re.compile(r"(?P<decision>timely|late)_position_(?P<cause>\w+)_fallback_(?P<fallback>\w+)_count")
+
 Record = dict[str, Any]
 
 
@@ -192,6 +194,11 @@ def print_decisions(window: Window, generators: list[Path], deadline_ms: int) ->
     quiet = [generator for generator, row in zip(generators, rows) if row["floor_%"] <= MAX_QUIET_FLOOR_PERCENT]
     print_table("Decisions beside the floor, with a generator's cores", [
         *rows, summarize_generators("all", generators), summarize_generators(f"{len(quiet)} quiet", quiet)])
+    if quiet:
+        report = merge_reports(quiet)
+        print_table("The quiet generators' causes", [
+            {"figure": name, "value": value} for name, value in report.items() if name.startswith("cause_")])
+        print_missed_positions("The quiet generators' decisions without all positions", report)
 
 
 def print_nodes(window: Window, nodes: list[Path]) -> None:
@@ -210,10 +217,18 @@ def print_nodes(window: Window, nodes: list[Path]) -> None:
     print_table("A mean node's threads: cores, and time in a run queue", summarize_threads(window.read_records(nodes, "usage.jsonl")))
 
 
+def print_missed_positions(title: str, report: Record) -> None:
+    counts = Counter({name: count for name, count in report.items() if POSITION_COUNTER.fullmatch(name)})
+    print_table(title, [
+        {**POSITION_COUNTER.fullmatch(name).groupdict(), "count": count} for name, count in counts.most_common()])
+
+
 def print_report(report: Record) -> None:
     hedge_rates = {
         f"{name}_per_decision": report.get(f"{name}_count", 0) / report["sent_decision_count"] for name in ("hedge_sent", "hedge_won", "hedge_refused")}
-    details = {name: value for name, value in report.items() if name.startswith(("cause_", "timely_", "step_")) and value}
+    details = {
+        name: value for name, value in report.items()
+        if name.startswith(("cause_", "timely_", "step_", "fallback_")) and value and not POSITION_COUNTER.fullmatch(name)}
     figures = {name: report.get(name) for name in REPORT_FIGURES} | hedge_rates | details
     print_table("The whole run", [{"figure": name, "value": value} for name, value in figures.items() if not isinstance(value, dict)])
     print(*(f"{name}: {value}" for name, value in figures.items() if isinstance(value, dict)), sep="\n")
@@ -247,6 +262,7 @@ def main() -> None:
         {"counter": prefix + labels, "count": round(count)} for prefix in ("refused_positions_total", "leadership_transfers_total")
         for labels, count in sum_increases(metrics, prefix).most_common() if count])
     print_table("Replays", summarize_replays(schedule.read_metrics(nodes)))
+    print_missed_positions("Decisions without all positions", report)
     print_report(report)
 
 

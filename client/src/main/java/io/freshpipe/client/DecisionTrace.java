@@ -1,5 +1,6 @@
 package io.freshpipe.client;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param readNanos the further wait for answers
  * @param orderNanos the wait for other decisions' earlier results of the same keys
  * @param shedding what refused the decision for load, or null
+ * @param missedPositions one for each read of the event's keys that has no fresh position
  */
 public record DecisionTrace(
     long queueNanos,
@@ -20,9 +22,10 @@ public record DecisionTrace(
     long lastAcknowledgmentNanos,
     long readNanos,
     long orderNanos,
-    @Nullable Shedding shedding) {
+    @Nullable Shedding shedding,
+    List<MissedPosition> missedPositions) {
   /** The trace of a decision that was not timed. */
-  public static final DecisionTrace EMPTY = new DecisionTrace(0, 0, 0, 0, 0, 0, null);
+  public static final DecisionTrace EMPTY = new DecisionTrace(0, 0, 0, 0, 0, 0, null, List.of());
 
   /** The limit that refused a decision. */
   public enum Shedding {

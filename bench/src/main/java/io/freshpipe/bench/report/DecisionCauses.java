@@ -2,6 +2,7 @@ package io.freshpipe.bench.report;
 
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.DecisionTrace;
+import io.freshpipe.client.MissedPosition;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import java.util.ArrayDeque;
@@ -23,6 +24,8 @@ public final class DecisionCauses {
   static final List<String> STEPS =
       List.of("queue", "preparation", "first_ack", "last_ack", "read", "order");
 
+  static final String FALLBACK_SENT = "fallback_sent";
+
   /** By this time after a decision, the stalls that overlap it have been recorded. */
   private static final long STALL_REPORT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -32,6 +35,7 @@ public final class DecisionCauses {
   private final long deadlineNanos;
   private final List<Histogram> stepLatencies =
       STEPS.stream().map(_ -> Measurements.createHistogram()).toList();
+  private final Histogram fallbackSendTimes = Measurements.createHistogram();
   // By millisecond since the start of the warm-up.
   private final BitSet stalledMillis = new BitSet();
   private final Deque<Failure> uncountedFailures = new ArrayDeque<>();
@@ -66,7 +70,9 @@ public final class DecisionCauses {
       longestStep = stepNanos[step] > stepNanos[longestStep] ? step : longestStep;
     }
     boolean isLate = receivedNanos - dueNanos > deadlineNanos;
-    if (isLate || decision.getStatus() != ReadStatus.FRESH) {
+    boolean isTimely = !isLate && decision.getStatus() == ReadStatus.FRESH;
+    recordMissedPositions(trace.missedPositions(), isTimely);
+    if (!isTimely) {
       String cause;
       if (trace.shedding() != null) {
         cause = "shed_by_" + trace.shedding().name().toLowerCase(Locale.ROOT);
@@ -83,6 +89,27 @@ public final class DecisionCauses {
       }
     }
     countFailures(receivedNanos - STALL_REPORT_NANOS);
+  }
+
+  /** Counts a decision once: by its first read without a fresh result, or else its first. */
+  private void recordMissedPositions(List<MissedPosition> missedPositions, boolean isTimely) {
+    MissedPosition worst = null;
+    for (MissedPosition missed : missedPositions) {
+      if (missed.fallbackSentNanos() >= 0) {
+        fallbackSendTimes.recordValue(missed.fallbackSentNanos() / 1000);
+      }
+      if (worst == null
+          || (worst.fallback() == MissedPosition.Fallback.FRESH
+              && missed.fallback() != MissedPosition.Fallback.FRESH)) {
+        worst = missed;
+      }
+    }
+    if (worst != null) {
+      String name =
+          "%s_position_%s_fallback_%s_count"
+              .formatted(isTimely ? "timely" : "late", worst.cause(), worst.fallback());
+      counts.merge(name.toLowerCase(Locale.ROOT), 1L, Long::sum);
+    }
   }
 
   private void recordTimelyWrite(List<ReadResult> results, boolean isAcknowledged) {
@@ -116,6 +143,9 @@ public final class DecisionCauses {
   void exportTo(RunResult result) {
     countFailures(Long.MAX_VALUE);
     result.counts().putAll(counts);
+    if (fallbackSendTimes.getTotalCount() > 0) {
+      result.histograms().put(FALLBACK_SENT, fallbackSendTimes);
+    }
     for (int step = 0; step < STEPS.size(); step++) {
       if (stepLatencies.get(step).getMaxValue() > 0) {
         result.histograms().put(STEP_PREFIX + STEPS.get(step), stepLatencies.get(step));

@@ -45,6 +45,9 @@ public final class Report {
         addPercentiles(DecisionCauses.STEP_PREFIX + step, MICROS_PER_MILLI);
       }
     }
+    if (result.histograms().containsKey(DecisionCauses.FALLBACK_SENT)) {
+      addPercentiles(DecisionCauses.FALLBACK_SENT, MICROS_PER_MILLI);
+    }
     figures.putAll(result.maxima());
     figures.putAll(result.facts());
     figures.putAll(result.counts());

@@ -6,6 +6,9 @@ import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.DecisionTrace;
 import io.freshpipe.client.DecisionTrace.Shedding;
 import io.freshpipe.client.Features;
+import io.freshpipe.client.MissedPosition;
+import io.freshpipe.client.MissedPosition.Cause;
+import io.freshpipe.client.MissedPosition.Fallback;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteResult;
@@ -18,6 +21,11 @@ import org.junit.jupiter.api.Test;
 
 class DecisionCausesTest {
   private static final long MILLISECOND = 1_000_000;
+
+  private static final MissedPosition RESCUED =
+      new MissedPosition(Cause.COMMIT, Fallback.FRESH, 45 * MILLISECOND);
+  private static final MissedPosition UNANSWERED =
+      new MissedPosition(Cause.LEADER_SILENT, Fallback.UNANSWERED, 45 * MILLISECOND);
 
   private final DecisionCauses causes =
       new DecisionCauses(new Schedule(0, 0, 10_000 * MILLISECOND), 100 * MILLISECOND);
@@ -34,7 +42,15 @@ class DecisionCausesTest {
             List.of(result),
             0,
             WriteResult.createFailure(WriteStatus.UNKNOWN, "timeout"),
-            new DecisionTrace(0, 0, MILLISECOND, ackMillis * MILLISECOND, 0, 0, shedding)));
+            new DecisionTrace(
+                0,
+                0,
+                MILLISECOND,
+                ackMillis * MILLISECOND,
+                0,
+                0,
+                shedding,
+                status == ReadStatus.FRESH ? List.of(RESCUED) : List.of(RESCUED, UNANSWERED))));
   }
 
   @Test
@@ -52,12 +68,25 @@ class DecisionCausesTest {
     assertThat(result.counts())
         .isEqualTo(
             Map.of(
-                "timely_fallback_count", 1L,
-                "timely_unacknowledged_count", 1L,
-                "cause_late_last_ack_count", 1L,
-                "cause_failed_last_ack_count", 1L,
-                "cause_shed_by_client_limit_count", 1L,
-                "cause_generator_stall_count", 1L));
-    assertThat(result.histograms()).containsOnlyKeys("step_first_ack", "step_last_ack");
+                "timely_fallback_count",
+                1L,
+                "timely_position_commit_fallback_fresh_count",
+                1L,
+                "late_position_commit_fallback_fresh_count",
+                2L,
+                "late_position_leader_silent_fallback_unanswered_count",
+                2L,
+                "timely_unacknowledged_count",
+                1L,
+                "cause_late_last_ack_count",
+                1L,
+                "cause_failed_last_ack_count",
+                1L,
+                "cause_shed_by_client_limit_count",
+                1L,
+                "cause_generator_stall_count",
+                1L));
+    assertThat(result.histograms())
+        .containsOnlyKeys("step_first_ack", "step_last_ack", "fallback_sent");
   }
 }

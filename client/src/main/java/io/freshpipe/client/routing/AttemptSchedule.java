@@ -5,6 +5,7 @@ import static io.freshpipe.client.routing.PendingRead.OVERDUE_DELAY_NANOS;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 
 import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.MissedPosition.Fallback;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -32,6 +33,7 @@ final class AttemptSchedule {
   private int attemptCount;
   private int lastNodeId;
   private boolean wasShed;
+  private boolean wasFirstAttemptRefused;
   private long firstAttemptAt;
   private long lastAttemptAt;
   private long nextAttemptAt;
@@ -67,6 +69,16 @@ final class AttemptSchedule {
 
   boolean haveAllResponded() {
     return listReplicas().stream().allMatch(respondedNodes::contains);
+  }
+
+  /** Returns why a fallback has no answer. */
+  Fallback classifyWait() {
+    if (!isSent()) {
+      return wasFirstAttemptRefused ? Fallback.NO_BUDGET : Fallback.UNSENT;
+    } else if (pendingAttempts.stream().anyMatch(ReadAttempt::hasUnverifiedAnswer)) {
+      return Fallback.CLOCKS;
+    }
+    return pendingAttempts.size() == attemptCount ? Fallback.UNANSWERED : Fallback.FAILED;
   }
 
   void restartRound(long now) {
@@ -130,6 +142,7 @@ final class AttemptSchedule {
       backoff = Math.min(MAX_BACKOFF_NANOS, Math.max(MIN_BACKOFF_NANOS, backoff * 2));
       nextAttemptAt = now + backoff;
     } else if (!isSent() && position != null && !tryAcquireAttempt(candidates, now)) {
+      wasFirstAttemptRefused = true;
       nextAttemptAt =
           now < position.getUrgentAt() ? position.getUrgentAt() : now + MAX_BACKOFF_NANOS;
       return List.of();

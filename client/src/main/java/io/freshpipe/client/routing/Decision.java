@@ -7,6 +7,7 @@ import static io.freshpipe.client.routing.ReadResults.createSkippedResult;
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.DecisionTrace.Shedding;
 import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.MissedPosition;
 import io.freshpipe.client.ReadArgumentEncoder;
 import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadOptions;
@@ -398,6 +399,7 @@ final class Decision {
     }
     List<PendingRead> unsettledReads = new ArrayList<>(0);
     List<ReadResult> results = new ArrayList<>(0);
+    List<MissedPosition> missedPositions = List.of();
     long now;
     long deliveryTime;
     budget.recordAnswers(pendingReads);
@@ -418,6 +420,9 @@ final class Decision {
           updateDeliveryOrder(
               isStarted && unsettledReads.isEmpty() && (write == null || write.isSettled()), now);
       isComplete = refusal != null || now >= deliveryTime || context.scheduler().isClosed();
+      if (isComplete && write != null) {
+        missedPositions = listMissedPositions(now);
+      }
       for (int i = 0; isComplete && i < reads.size(); i++) {
         PendingRead read = pendingReadsByIndex[i];
         results.add(read == null ? refuseUnroutedRead(reads.get(i)) : read.deliver(now, refusal));
@@ -436,7 +441,7 @@ final class Decision {
               Collections.unmodifiableList(results),
               (waitedNanos - waitedNanos / Answer.DRIFT_DIVISOR) / Scheduler.MILLISECOND,
               write == null ? null : write.finishWrite(Duration.ofNanos(deadline - startedAt)),
-              times.createTrace(findShedding(), now)));
+              times.createTrace(findShedding(), missedPositions, now)));
       // An unanswered attempt refers to this decision, and the callback to the results.
       callback = decision -> {};
       return;
@@ -448,6 +453,17 @@ final class Decision {
       nextAdvanceAt = Math.min(nextAdvanceAt, read.getNextAttemptAt());
     }
     advanceTimer.scheduleNoLaterThan(nextAdvanceAt);
+  }
+
+  private List<MissedPosition> listMissedPositions(long now) {
+    List<MissedPosition> missedPositions = new ArrayList<>(0);
+    for (PendingRead read : pendingReads) {
+      MissedPosition missed = read.findMissedPosition(startedAt, now);
+      if (missed != null) {
+        missedPositions.add(missed);
+      }
+    }
+    return missedPositions;
   }
 
   /** A caller gains more from a fresh answer than from an acknowledgment with no answer. */

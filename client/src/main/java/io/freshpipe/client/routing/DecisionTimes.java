@@ -2,6 +2,8 @@ package io.freshpipe.client.routing;
 
 import io.freshpipe.client.DecisionTrace;
 import io.freshpipe.client.DecisionTrace.Shedding;
+import io.freshpipe.client.MissedPosition;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The instants at which the steps of a {@link DecisionTrace} first ended. */
@@ -38,7 +40,8 @@ final class DecisionTimes {
   }
 
   /** Ends the step that is running at {@code now}. */
-  DecisionTrace createTrace(@Nullable Shedding shedding, long now) {
+  DecisionTrace createTrace(
+      @Nullable Shedding shedding, List<MissedPosition> missedPositions, long now) {
     recordPreparation(now);
     recordSettlement(now);
     return new DecisionTrace(
@@ -48,6 +51,7 @@ final class DecisionTimes {
         writtenAt - firstAcknowledgedAt,
         settledAt - writtenAt,
         now - settledAt,
-        shedding);
+        shedding,
+        missedPositions);
   }
 }

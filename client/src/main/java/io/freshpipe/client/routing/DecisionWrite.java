@@ -75,6 +75,11 @@ final class DecisionWrite implements RecordListener, KeyListener {
       this.initialRecord = initialRecord;
     }
 
+    /** Returns false if the record only supplies fields to a read of another key. */
+    boolean isOfReadKey() {
+      return readRecords.contains(this);
+    }
+
     byte[] getBytes() {
       updateRecords();
       return Objects.requireNonNullElse(findRecord(initialRecord.entity()), initialRecord).bytes();

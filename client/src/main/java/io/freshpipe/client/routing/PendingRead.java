@@ -5,6 +5,7 @@ import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import io.freshpipe.client.Consistency;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.Limits;
+import io.freshpipe.client.MissedPosition;
 import io.freshpipe.client.OnStale;
 import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadOptions;
@@ -449,6 +450,24 @@ final class PendingRead {
         ? null
         : new DeliveryOrder.PendingResult(
             floor, DeliveryOrder.UNKNOWN_OFFSET, firstSendOffset, /* isPosition= */ true);
+  }
+
+  /** Returns null if the read has a fresh position, or is not of one of the event's keys. */
+  @Nullable MissedPosition findMissedPosition(long calledAt, long now) {
+    Answer position = findPositionAnswer(now);
+    if (eventRecord == null
+        || !eventRecord.isOfReadKey()
+        || (position != null && isFresh(position, now))) {
+      return null;
+    }
+    return new MissedPosition(
+        positionRead == null
+            ? MissedPosition.Cause.NO_WRITE
+            : isPositionBehind() ? MissedPosition.Cause.OVERTAKEN : positionRead.classifyWait(now),
+        bestAnswer == null
+            ? attempts.classifyWait()
+            : hasFreshAnswer(now) ? MissedPosition.Fallback.FRESH : MissedPosition.Fallback.STALE,
+        isSent() ? attempts.getFirstAttemptAt() - calledAt : -1);
   }
 
   /** Returns how long the result stays fresh, or {@link Long#MAX_VALUE} if it is not. */

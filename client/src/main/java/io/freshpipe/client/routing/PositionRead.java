@@ -2,6 +2,7 @@ package io.freshpipe.client.routing;
 
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 
+import io.freshpipe.client.MissedPosition.Cause;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.ReadEvent.Position;
 import io.freshpipe.protocol.message.Response;
@@ -35,6 +36,11 @@ final class PositionRead {
   private long endsAt = Long.MAX_VALUE;
   private @Nullable String shedError;
   private int hedgeCount;
+  // The attempts that travelled with the write.
+  private int sendCount;
+  private int lastLeaderId;
+  private long lastSentAt;
+  private boolean hasRefusal;
   private boolean hasEnded;
   private boolean isCancelled;
   private boolean isAppended;
@@ -120,6 +126,28 @@ final class PositionRead {
         && other.context().metadataVersion() >= position.context().metadataVersion();
   }
 
+  /** Returns why there is no fresh answer. */
+  Cause classifyWait(long now) {
+    if (shedError != null) {
+      return Cause.NODE_SHED;
+    } else if (findAnswer() != null) {
+      return Cause.STALE;
+    } else if (hasEnded) {
+      return Cause.UNAVAILABLE;
+    } else if (acknowledgedOffset != NO_OFFSET) {
+      return pendingAttempts.stream().anyMatch(ReadAttempt::hasUnverifiedAnswer)
+          ? Cause.CLOCKS
+          : Cause.READ;
+    } else if (sendCount == 0) {
+      return Cause.UNSENT;
+    } else if (sendCount > 1 || hasRefusal) {
+      return Cause.LEADER_CHANGE;
+    }
+    return context.pool().getEndpoint(lastLeaderId).getUnansweredNanos() > (now - lastSentAt) / 2
+        ? Cause.LEADER_SILENT
+        : Cause.COMMIT;
+  }
+
   /** Returns why an overloaded node did not serve the position, or null. */
   @Nullable String findShedError() {
     return shedError;
@@ -136,6 +164,9 @@ final class PositionRead {
 
   void sendWithWrite(int nodeId) {
     if (!hasEnded && !isPending(nodeId)) {
+      sendCount++;
+      lastLeaderId = nodeId;
+      lastSentAt = context.scheduler().getNow();
       sendAttempt(nodeId, Position.BEFORE_NEXT_WRITE);
     }
   }
@@ -311,6 +342,7 @@ final class PositionRead {
           .admission()
           .recordPosition(nodeId, isShed, attempt.getSentAt(), read.getTimeoutNanos(), now);
     }
+    hasRefusal |= error == ErrorCode.POSITION_UNAVAILABLE || error == ErrorCode.UNAVAILABLE;
     if (error == ErrorCode.BEHIND) {
       selector.recordFailure(nodeId, read.getPartition(), now);
     }

@@ -327,7 +327,7 @@ public final class RoutingCore {
         hasEvent
             ? WriteResult.createFailure(WriteStatus.UNKNOWN, "the event was not sent: " + error)
             : null,
-        new DecisionTrace(0, 0, 0, 0, 0, 0, DecisionTrace.Shedding.CLIENT_QUEUE));
+        new DecisionTrace(0, 0, 0, 0, 0, 0, DecisionTrace.Shedding.CLIENT_QUEUE, List.of()));
   }
 
   /**

@@ -4,6 +4,7 @@ import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.MissedPosition;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.protocol.message.Request;
@@ -23,6 +24,12 @@ class FallbackReadTest {
     assertThat(decision.getStatus()).isEqualTo(ReadStatus.FRESH);
     assertThat(decision.write().status()).isEqualTo(WriteStatus.UNKNOWN);
     assertThat(decision.trace().firstAcknowledgmentNanos()).isEqualTo(90 * MILLISECOND);
+    assertThat(decision.trace().missedPositions())
+        .containsExactly(
+            new MissedPosition(
+                MissedPosition.Cause.LEADER_SILENT,
+                MissedPosition.Fallback.FRESH,
+                45 * MILLISECOND));
   }
 
   @Test
