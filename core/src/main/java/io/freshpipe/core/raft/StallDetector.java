@@ -21,6 +21,9 @@ public final class StallDetector {
 
   private static final int PEER_RATIO = 3;
 
+  /** A loop that runs for a third of the time shares busy CPUs, which is a matter of its load. */
+  private static final int MAX_SHARED_SLOWDOWN = 3;
+
   // For each second of the window: the sum of its stalls, and the longest.
   private final long[] totalNanos = new long[BUCKET_COUNT];
   private final long[] longestNanos = new long[BUCKET_COUNT];
@@ -31,13 +34,14 @@ public final class StallDetector {
   private boolean isStalling;
 
   /**
-   * Records a tick that started {@code latenessNanos} after its deadline. The loop's own work does
-   * not count, since it would follow the leaderships to the next node.
+   * Records a tick that started {@code latenessNanos} after its deadline. The loop's own work and
+   * its waits for a CPU in between do not count, since they would follow the leaderships to the next
+   * node.
    *
    * @param cpuNanos the loop's total CPU time
    */
   void recordTick(long latenessNanos, long cpuNanos, long nowNanos) {
-    long stallNanos = latenessNanos - (cpuNanos - previousCpuNanos) - TOLERANCE_NANOS;
+    long stallNanos = latenessNanos - MAX_SHARED_SLOWDOWN * (cpuNanos - previousCpuNanos) - TOLERANCE_NANOS;
     previousCpuNanos = cpuNanos;
     long currentNumber = nowNanos / BUCKET_NANOS;
     if (stallNanos <= 0 && currentNumber == bucketNumber) {

@@ -50,6 +50,20 @@ final class StallingMachineTest {
   }
 
   @Test
+  void backlogsOnASharedCpuAreNoStalls() {
+    SimulatedProcess process = test.cluster.findProcess(2);
+    for (int backlog = 0; backlog < 20; backlog++) {
+      process.pause();
+      test.timeline.runFor(150 * MILLISECOND);
+      process.getClock().addCpuNanos(75 * MILLISECOND);
+      process.resume();
+      test.timeline.runFor(SECOND);
+    }
+
+    assertThat(countStallTransfers()).isZero();
+  }
+
+  @Test
   void singleStallMovesNoLeadership() {
     stallRepeatedly(2, 280, () -> 0, MILLISECOND);
     test.timeline.runFor(5 * SECOND);
