@@ -48,6 +48,7 @@ public final class PartitionLog implements RaftListener {
   private final ErasedIdCollector erasedIds;
   private final @Nullable StoreMaintenance storeMaintenance;
   private final WriteQueue writes;
+  private final HandoverQueue handover;
   private final RecentIdsMaintainer recentIds;
   private final RecentEntries recentEntries;
   private final LogEnd end;
@@ -113,6 +114,7 @@ public final class PartitionLog implements RaftListener {
     recentEntries = new RecentEntries(group);
     archiver = new LogArchiver(this, host, mark);
     writes = new WriteQueue(this, host);
+    handover = new HandoverQueue(this, writes);
     recentIds = new RecentIdsMaintainer(this, host);
     historyUpdater = new HistoryUpdater(this, host, downstream, recentIds);
     collectBatches(mark.getOffset(), group.getLastIndex()).forEach(end::addRecords);
@@ -244,7 +246,7 @@ public final class PartitionLog implements RaftListener {
 
   public void submitWrite(Request.Write request, Consumer<Response> reply) {
     group.leaveIdleState();
-    writes.submitWrite(request, reply);
+    handover.submitWrite(request, reply);
   }
 
   /** Returns the records of an entry after the base, or null if it has none. */
@@ -264,6 +266,7 @@ public final class PartitionLog implements RaftListener {
     return publisher.isCurrent()
         && !isAwaitingSwitch()
         && !writes.hasWaitingWrites()
+        && handover.isEmpty()
         && group.isQuiescent(nowNanos);
   }
 
@@ -302,6 +305,7 @@ public final class PartitionLog implements RaftListener {
   public void onTick(long nowNanos) {
     group.onTick(nowNanos);
     starts.onTick(getLastOffset(), splits.getLastPoint().isCopying(), splitChild.findParent());
+    handover.releaseWritesIfTransferEnded();
     writes.onTick();
     applySkipIfDue();
     splitChild.onTick();
@@ -341,6 +345,7 @@ public final class PartitionLog implements RaftListener {
   /** Stops the replica, and deletes its log and files. */
   public void delete(Runnable onDeleted) {
     group.delete();
+    handover.releaseWrites();
     splitParent.removeLink();
     splitChild.setLoading(false);
     archiver.endSeal();
@@ -408,6 +413,11 @@ public final class PartitionLog implements RaftListener {
   @Override
   public void onLeadershipLost() {
     writes.failAll();
+  }
+
+  @Override
+  public void onLeaderFound() {
+    handover.releaseWrites();
   }
 
   @Override

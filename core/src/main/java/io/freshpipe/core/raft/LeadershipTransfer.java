@@ -30,6 +30,11 @@ final class LeadershipTransfer {
     return successor != null;
   }
 
+  /** Returns whether the last transfer's successor may still be campaigning. */
+  boolean isRecent(long nowNanos) {
+    return nowNanos - startedNanos < TIMEOUT_NANOS;
+  }
+
   /** Returns whether {@code leadership} has tried no transfer, or none within the retry delay. */
   boolean canStart(Leadership leadership, long nowNanos) {
     return startedNanos < leadership.getElectedNanos()

@@ -116,6 +116,12 @@ public final class RaftGroup {
     return leadership != null && !transfer.isActive();
   }
 
+  /** Returns whether this replica is handing over, or has just done so and knows no leader yet. */
+  public boolean isTransferPending() {
+    return transfer.isActive()
+        || (getLeaderId() == NodeAddress.NO_NODE && transfer.isRecent(host.getNowNanos()));
+  }
+
   /** Returns the leader's id, or {@link NodeAddress#NO_NODE}. */
   public int getLeaderId() {
     if (leadership != null) {
@@ -711,6 +717,7 @@ public final class RaftGroup {
               storage,
               listener,
               () -> election.hasRecentPreVote(host.getNowNanos()));
+      listener.onLeaderFound();
     }
     followership.recordContact(stamp.receivedNanos());
     election.onLeaderContact(stamp);

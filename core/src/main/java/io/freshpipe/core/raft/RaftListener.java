@@ -15,6 +15,9 @@ public interface RaftListener {
 
   default void onLeadershipLost() {}
 
+  /** Reports that the replica has begun to follow a leader. */
+  default void onLeaderFound() {}
+
   default void onIdleStateLeft() {}
 
   /** Reports a peer's {@link RaftGroup#offerSegment}. */

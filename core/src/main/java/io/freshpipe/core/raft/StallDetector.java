@@ -35,13 +35,14 @@ public final class StallDetector {
 
   /**
    * Records a tick that started {@code latenessNanos} after its deadline. The loop's own work and
-   * its waits for a CPU in between do not count, since they would follow the leaderships to the next
-   * node.
+   * its waits for a CPU in between do not count, since they would follow the leaderships to the
+   * next node.
    *
    * @param cpuNanos the loop's total CPU time
    */
   void recordTick(long latenessNanos, long cpuNanos, long nowNanos) {
-    long stallNanos = latenessNanos - MAX_SHARED_SLOWDOWN * (cpuNanos - previousCpuNanos) - TOLERANCE_NANOS;
+    long stallNanos =
+        latenessNanos - MAX_SHARED_SLOWDOWN * (cpuNanos - previousCpuNanos) - TOLERANCE_NANOS;
     previousCpuNanos = cpuNanos;
     long currentNumber = nowNanos / BUCKET_NANOS;
     if (stallNanos <= 0 && currentNumber == bucketNumber) {

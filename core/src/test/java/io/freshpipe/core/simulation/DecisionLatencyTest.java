@@ -96,6 +96,15 @@ final class DecisionLatencyTest {
     assertThat(measureLatencies().get(DECISION_COUNT / 2)).isLessThan(16 * MILLISECOND);
   }
 
+  @Test
+  void decisionFollowsATransferWithoutAProbe() {
+    SimulatedProcess process = nodes.cluster.findProcess(1);
+    nodes.timeline.schedule(
+        100 * MILLISECOND, () -> process.runOnLoop(process.getNode()::beginShutdown));
+
+    assertThat(measureLatencies().getLast()).isLessThan(50 * MILLISECOND);
+  }
+
   private void setExtraDiskMillis(List<Integer> nodeIds, long millis) {
     nodeIds.forEach(
         id -> nodes.cluster.getMachines().get(id - 1).setExtraDiskNanos(millis * MILLISECOND));
