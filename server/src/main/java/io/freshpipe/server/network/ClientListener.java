@@ -85,7 +85,7 @@ public final class ClientListener {
                   security,
                   authorizer,
                   earlierClients,
-                  new AcknowledgmentBatch(loop, handler)));
+                  new ResponseBatch(loop, handler)));
     }
     EventLoop first = loops.getFirst().getEventLoop();
     return PauseGuard.bindListener(
