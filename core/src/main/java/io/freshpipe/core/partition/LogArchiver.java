@@ -28,6 +28,9 @@ final class LogArchiver {
   private static final int MAX_UNCOMPACTED_SEALS = 3;
   private static final long MAX_IDLE_ENTRIES = 256;
 
+  /** A follower that responds is at most this far behind the other, even in a far region. */
+  private static final long MAX_FOLLOWER_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final PartitionLog log;
   private final PartitionHost host;
   private IndexedWatermark sealedMark;
@@ -137,10 +140,10 @@ final class LogArchiver {
   void compactIfDue(long processedIndex) {
     boolean isUrgent = host.getLimits().isCompactionUrgent();
     // An index copy that changes feeders continues from the new one's log, or else must reload.
-    boolean keepsLastSeal =
+    boolean mayFeedIndexCopy =
         host.hasIndexNodes()
-            && host.getNowNanos() - sealedNanos < host.getLimits().getTuning().sealAgeNanos() / 2
-            && !isUrgent;
+            && host.getNowNanos() - sealedNanos < host.getLimits().getTuning().sealAgeNanos() / 2;
+    boolean keepsLastSeal = (mayFeedIndexCopy || mayFollowerLackLastSeal()) && !isUrgent;
     IndexedWatermark mark = keepsLastSeal ? previousSealedMark : sealedMark;
     RaftGroup group = log.getGroup();
     if (mark.index() <= group.getSnapshot().index()) {
@@ -154,6 +157,18 @@ final class LogArchiver {
       log.getRecentEntries().retainEntriesThrough(mark.index());
       compactThrough(mark);
     }
+  }
+
+  /**
+   * Only an established leader knows its followers' logs. After an election, a follower that needed
+   * compacted entries would first have to copy history, while no write could commit.
+   */
+  private boolean mayFollowerLackLastSeal() {
+    RaftGroup group = log.getGroup();
+    return group.isLeader()
+        ? group.getCommitIndex() < group.getTermStartIndex()
+        : group.getLeaderId() == NodeAddress.NO_NODE
+            || group.getLeaderContactNanos() - sealedNanos < MAX_FOLLOWER_LAG_NANOS;
   }
 
   void compactThrough(IndexedWatermark mark) {

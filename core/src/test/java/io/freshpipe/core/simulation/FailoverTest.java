@@ -208,6 +208,27 @@ class FailoverTest {
     assertThat(getGroup(healthyId).getLeaderId()).isIn(laggingId, healthyId);
   }
 
+  @Test
+  void sealDuringAnElectionKeepsTheEntriesThatAFollowerLacks() {
+    createBacklog(64 * MIB, 0);
+    measureWriteMillis();
+    timeline.runFor(100 * MILLISECOND);
+    long commitIndex = getGroup(healthyId).getCommitIndex();
+    List<Link> links = List.of(new Link(laggingId, healthyId), new Link(healthyId, laggingId));
+    links.forEach(cluster.getNetwork()::cutLink);
+    cutLinks(healthyId);
+    timeline.runFor(120 * SECOND);
+
+    assertThat(NodeInspector.countHistoryRecords(cluster.findProcess(healthyId).getNode()))
+        .isPositive();
+    assertThat(getGroup(healthyId).getSnapshot().index())
+        .isLessThanOrEqualTo(getGroup(laggingId).getLastIndex());
+
+    links.forEach(cluster.getNetwork()::restoreLink);
+    timeline.runFor(5 * SECOND);
+    assertThat(getGroup(healthyId).getSnapshot().index()).isEqualTo(commitIndex);
+  }
+
   /** Starts a cluster, cuts one follower off, and writes {@code backlogMib} MiB of records. */
   private void createBacklog(long sealBytes, int backlogMib) {
     LogTuning tuning = new LogTuning(sealBytes, 60 * SECOND, 1_000_000);
