@@ -35,6 +35,7 @@ import org.slf4j.MDC;
 final class ScratchCluster implements AutoCloseable {
   private static final int PARTITION_COUNT = 6;
   private static final long WORKER_INTERVAL_MILLIS = 2;
+  private static final long RETRY_DELAY_MILLIS = 500;
 
   /** logback.xml drops the messages of a thread with this key. */
   private static final String LOG_CONTEXT_KEY = "scratch";
@@ -85,7 +86,21 @@ final class ScratchCluster implements AutoCloseable {
                 catalog.streams().stream()
                     .map(stream -> stream.withTopic(StreamTopic.NONE).withSources(List.of()))
                     .toList()));
-    return nodes.getFirst().runCommand(new AdminCommand.Apply(yaml, 0));
+    return runUntilAnswered(new AdminCommand.Apply(yaml, 0));
+  }
+
+  /** Uncompiled nodes on a busy machine may need longer for an election than a command waits. */
+  private CompletableFuture<AdminResult> runUntilAnswered(AdminCommand command) {
+    return nodes
+        .getFirst()
+        .runCommand(command)
+        .thenCompose(
+            result ->
+                result.status() == AdminResult.Status.UNAVAILABLE
+                    ? new CompletableFuture<AdminCommand>()
+                        .completeOnTimeout(command, RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS)
+                        .thenCompose(this::runUntilAnswered)
+                    : CompletableFuture.completedFuture(result));
   }
 
   /** Returns the first exception that a node has thrown, or null. */

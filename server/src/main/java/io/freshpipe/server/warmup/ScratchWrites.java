@@ -79,6 +79,10 @@ public final class ScratchWrites implements AutoCloseable {
     }
   }
 
+  boolean isRunning() {
+    return cluster != null;
+  }
+
   long getSuccessCount() {
     return requests.getSuccessCount();
   }

@@ -22,9 +22,10 @@ final class SyntheticLoad {
   /** Strings and numbers are log-uniform up to this, so that some keys are busy. */
   private static final int VALUE_COUNT = 50_000;
 
-  /** One of this many events is late, and as many are resent. */
+  /** One of this many events is late, as many are resent, and as many fields are null. */
   private static final int EVENTS_PER_EXCEPTION = 100;
 
+  private static final int MAX_PREFIX_LENGTH = 37;
   private static final long MAX_LATENESS_MILLIS = TimeUnit.HOURS.toMillis(1);
 
   private final FreshpipeClient client;
@@ -78,21 +79,33 @@ final class SyntheticLoad {
   private EncodedEvent createEvent(StreamSchema stream) {
     Map<String, Object> properties = new HashMap<>();
     for (int index = 0; index < stream.fields().size(); index++) {
-      if (!stream.isLookedUp(index)) {
+      if (!stream.isLookedUp(index) && (isKey(stream, index) || !drawException())) {
         properties.put(stream.fields().get(index).name(), drawValue(stream.fields().get(index)));
       }
     }
-    long latenessMillis =
-        random.nextInt(EVENTS_PER_EXCEPTION) == 0 ? random.nextLong(MAX_LATENESS_MILLIS) : 0;
-    properties.put(stream.eventIdField(), Long.toString(++eventCount));
+    long latenessMillis = drawException() ? random.nextLong(MAX_LATENESS_MILLIS) : 0;
+    properties.put(stream.eventIdField(), formatString(++eventCount));
     properties.put(stream.eventTimeField(), System.currentTimeMillis() - latenessMillis);
     return client.encode(stream.name(), properties);
+  }
+
+  private static boolean isKey(StreamSchema stream, int fieldIndex) {
+    return stream.keys().stream().anyMatch(key -> key.fieldIndex() == fieldIndex);
+  }
+
+  private boolean drawException() {
+    return random.nextInt(EVENTS_PER_EXCEPTION) == 0;
+  }
+
+  /** Hashes and codecs have a branch for each range of lengths. */
+  private static String formatString(long number) {
+    return "x".repeat((int) (number % MAX_PREFIX_LENGTH)) + number;
   }
 
   private Object drawValue(StreamSchema.Field field) {
     long number = (long) Math.pow(VALUE_COUNT, random.nextDouble());
     return switch (field.type()) {
-      case STRING -> "value-" + number;
+      case STRING -> formatString(number);
       case LONG -> number;
       case DOUBLE -> number * random.nextDouble();
       case BOOLEAN -> random.nextBoolean();

@@ -35,7 +35,9 @@ public final class WarmUp {
   /** A node with fewer rows has never had a load that cold code could not carry. */
   static final long MIN_BASE_BYTES = 64 << 20;
 
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(40);
+  private static final long READINESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(40);
+  private static final long TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(3);
+  private static final long TRAFFIC_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A faster load would take the compilers' CPU time. */
@@ -43,6 +45,9 @@ public final class WarmUp {
 
   /** The JIT compiler optimizes a method after 5,000 to 15,000 calls. */
   private static final int MIN_DECISION_COUNT = 15_000;
+
+  /** A write has more branches than a read, and some are rarely taken. */
+  private static final int WRITE_COUNT = 2 * MIN_DECISION_COUNT;
 
   private static final double MAX_COMPILER_SHARE = 0.2;
   private static final int MAX_DECISION_KEY_COUNT = 3;
@@ -58,7 +63,7 @@ public final class WarmUp {
   private final ScratchWrites writes;
   private final RequestWindow reads = new RequestWindow();
   private @Nullable CompletableFuture<WarmUpSample> firstSample;
-  private volatile boolean isFinished;
+  private volatile boolean isReady;
 
   /**
    * @param sampler takes whether the sample needs keys
@@ -81,12 +86,12 @@ public final class WarmUp {
     if (firstSample == null) {
       firstSample = sampler.apply(false).whenComplete((sample, _) -> startIfNeeded(sample));
     }
-    return firstSample.thenApply(_ -> isFinished ? Optional.empty() : Optional.of(REASON));
+    return firstSample.thenApply(_ -> isReady ? Optional.empty() : Optional.of(REASON));
   }
 
   private void startIfNeeded(WarmUpSample sample) {
-    isFinished = sample.baseBytes() < MIN_BASE_BYTES || sample.hasLiveWrites();
-    if (!isFinished) {
+    isReady = sample.baseBytes() < MIN_BASE_BYTES || sample.hasLiveWrites();
+    if (!isReady) {
       heapPreparer.accept(sample.baseBytes());
       FatalErrors.startThread("warm-up", FatalErrors::haltProcess, this::runWarmUp);
     }
@@ -96,40 +101,66 @@ public final class WarmUp {
     // The threads of the load inherit it, so they take no precedence over the compilers.
     ThreadPriority.LOW.applyToCurrentThread();
     long startNanos = System.nanoTime();
-    try (FreshpipeClient client = clientFactory.get();
-        writes) {
+    try (writes) {
       writes.startCluster();
-      boolean isCompiling = true;
-      while (System.nanoTime() - startNanos < TIMEOUT_NANOS) {
-        WarmUpSample sample = sampler.apply(true).join();
-        boolean isCompiled =
-            sample.keys().isEmpty()
-                || (reads.getSuccessCount() >= MIN_DECISION_COUNT && !isCompiling);
-        if (sample.hasLiveWrites() || (isCompiled && !sample.hasColdRows())) {
-          break;
-        }
-        long startMillis = getCompilationMillis();
-        runRound(client, sample);
-        isCompiling =
-            TimeUnit.MILLISECONDS.toNanos(getCompilationMillis() - startMillis)
-                > MAX_COMPILER_SHARE * ROUND_NANOS;
+      try (FreshpipeClient client = clientFactory.get()) {
+        sendLoadUntilReady(client, startNanos + READINESS_TIMEOUT_NANOS);
       }
+      isReady = true;
+      logProgress("Ready after a warm-up of", startNanos);
+      sendRemainingWrites(startNanos + TIMEOUT_NANOS);
     }
-    isFinished = true;
+    logProgress("The warm-up has ended after", startNanos);
+  }
+
+  private void sendLoadUntilReady(FreshpipeClient client, long deadlineNanos) {
+    boolean isCompiling = true;
+    while (System.nanoTime() < deadlineNanos) {
+      WarmUpSample sample = sampler.apply(true).join();
+      boolean isCompiled =
+          sample.keys().isEmpty()
+              || (reads.getSuccessCount() >= MIN_DECISION_COUNT && !isCompiling);
+      if (sample.hasLiveWrites() || (isCompiled && !sample.hasColdRows())) {
+        return;
+      }
+      long startMillis = getCompilationMillis();
+      repeatRequests(
+          ROUND_NANOS,
+          () -> {
+            if (!sample.keys().isEmpty()) {
+              reads.sendIfFree(() -> sendDecision(client, sample));
+            }
+            writes.sendRequests();
+          });
+      isCompiling =
+          TimeUnit.MILLISECONDS.toNanos(getCompilationMillis() - startMillis)
+              > MAX_COMPILER_SHARE * ROUND_NANOS;
+    }
+  }
+
+  /** A slow machine needs longer than readiness can wait, and often gets it before any traffic. */
+  private void sendRemainingWrites(long deadlineNanos) {
+    while (writes.isRunning()
+        && writes.getSuccessCount() < WRITE_COUNT
+        && System.nanoTime() < deadlineNanos
+        && !sampler.apply(false).join().hasLiveWrites()) {
+      repeatRequests(TRAFFIC_CHECK_NANOS, writes::sendRequests);
+    }
+  }
+
+  private void logProgress(String event, long startNanos) {
     LOGGER.info(
-        "Warmed up in {} ms, with {} decisions on its rows and {} with a write",
+        "{} {} ms, with {} decisions on the node's rows and {} with a write",
+        event,
         Duration.ofNanos(System.nanoTime() - startNanos).toMillis(),
         reads.getSuccessCount(),
         writes.getSuccessCount());
   }
 
-  private void runRound(FreshpipeClient client, WarmUpSample sample) {
-    long endNanos = System.nanoTime() + ROUND_NANOS;
+  private static void repeatRequests(long durationNanos, Runnable sender) {
+    long endNanos = System.nanoTime() + durationNanos;
     while (System.nanoTime() < endNanos) {
-      if (!sample.keys().isEmpty()) {
-        reads.sendIfFree(() -> sendDecision(client, sample));
-      }
-      writes.sendRequests();
+      sender.run();
       LockSupport.parkNanos(REQUEST_INTERVAL_NANOS);
     }
   }

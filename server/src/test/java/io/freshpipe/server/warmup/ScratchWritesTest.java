@@ -13,7 +13,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 class ScratchWritesTest {
-  private static final Catalog CATALOG =
+  static final Catalog CATALOG =
       PipelineCompiler.apply(
               Catalog.EMPTY,
               """
@@ -103,7 +103,7 @@ class ScratchWritesTest {
             });
   }
 
-  private static boolean hasScratchThread() {
+  static boolean hasScratchThread() {
     return Thread.getAllStackTraces().keySet().stream()
         .anyMatch(thread -> thread.getName().startsWith("scratch"));
   }

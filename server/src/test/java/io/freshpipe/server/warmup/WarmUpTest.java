@@ -1,6 +1,7 @@
 package io.freshpipe.server.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.node.WarmUpSample;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,13 +30,14 @@ class WarmUpTest {
   private final BlockingQueue<CompletableFuture<WarmUpSample>> requests =
       new LinkedBlockingQueue<>();
   private final AtomicLong preparedBytes = new AtomicLong();
+  private volatile Catalog catalog = Catalog.EMPTY;
   private final WarmUp warmUp =
       new WarmUp(
           _ -> requestSample(),
           this::createClient,
           preparedBytes::set,
           new ScratchWrites(
-              "127.0.0.1", "127.0.0.1", NodeSecurity.NONE, new SystemClock(), () -> Catalog.EMPTY));
+              "127.0.0.1", "127.0.0.1", NodeSecurity.NONE, new SystemClock(), () -> this.catalog));
 
   WarmUpTest() throws IOException {}
 
@@ -67,6 +70,21 @@ class WarmUpTest {
       Thread.sleep(10);
     }
     assertThat(requests).isEmpty();
+  }
+
+  @Test
+  void scratchWritesOutlastReadinessUntilLiveWritesArrive() throws InterruptedException {
+    catalog = ScratchWritesTest.CATALOG;
+    var _ = warmUp.findUnreadyReason();
+    answerRequest(WarmUp.MIN_BASE_BYTES, false, false);
+    answerRequest(WarmUp.MIN_BASE_BYTES, false, false);
+    answerRequest(WarmUp.MIN_BASE_BYTES, false, false);
+
+    assertThat(warmUp.findUnreadyReason().join()).isEmpty();
+    assertThat(ScratchWritesTest.hasScratchThread()).isTrue();
+
+    answerRequest(WarmUp.MIN_BASE_BYTES, false, true);
+    await().until(() -> !ScratchWritesTest.hasScratchThread());
   }
 
   private CompletableFuture<WarmUpSample> requestSample() {
