@@ -187,6 +187,7 @@ class AsyncClient:
         max_staleness_ms: int = STALENESS_BUDGET_MS,
         on_stale: Literal["refuse", "mark"] = "refuse",
         consistency: Literal["latest", "session"] | None = None,
+        fallback: Literal["latest", "session"] | None = None,
         timeout_ms: int = 1000,
     ) -> Context:
         """Reads one decision's context, with `write` the one just before that event.
@@ -204,6 +205,7 @@ class AsyncClient:
             "max_staleness_ms": max_staleness_ms,
             "on_stale": on_stale,
             "consistency": consistency,
+            "fallback": fallback,
         }
         body = _omit_none(body)
         deadline = time.monotonic() + timeout_ms / 1000

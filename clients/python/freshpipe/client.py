@@ -84,6 +84,7 @@ class Client:
         max_staleness_ms: int = STALENESS_BUDGET_MS,
         on_stale: Literal["refuse", "mark"] = "refuse",
         consistency: Literal["latest", "session"] | None = None,
+        fallback: Literal["latest", "session"] | None = None,
         timeout_ms: int = 1000,
     ) -> Context:
         """See AsyncClient.read_context."""
@@ -95,6 +96,7 @@ class Client:
                 max_staleness_ms=max_staleness_ms,
                 on_stale=on_stale,
                 consistency=consistency,
+                fallback=fallback,
                 timeout_ms=timeout_ms,
             )
         )

@@ -102,6 +102,13 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(node.requests[2][0], "/v1/streams/a%2Fb/events?session_token=a%2Bb")
         self.assertEqual(client.session_token, "last")
 
+    def test_sends_the_fallback_only_if_it_is_set(self) -> None:
+        node = StubNode(Reply(create_answer(5)))
+        client = self.create_client(node)
+        client.read_context(READS)
+        client.read_context(READS, fallback="session")
+        self.assertEqual([body.get("fallback") for _, body in node.requests], [None, "session"])
+
     def test_hedges_a_share_of_the_calls_to_slow_nodes_and_keeps_connections(self) -> None:
         first = StubNode(Reply(create_answer(5), delay_s=0.06))
         second = StubNode(Reply(create_answer(5), delay_s=0.2))

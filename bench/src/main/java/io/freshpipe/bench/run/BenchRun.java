@@ -244,9 +244,14 @@ public final class BenchRun {
     EventEncoder encoder = new EventEncoder(workload, client::newEventBuilder);
     return options.loadInterface().usesHttp()
         ? new HttpDecisionReader(
-            connectHttpClient(), options.loadInterface() == LoadInterface.SIDECAR)
+            connectHttpClient(),
+            options.loadInterface() == LoadInterface.SIDECAR,
+            options.decisionFallback())
         : (reads, write, timeout) -> {
-          ReadOptions readOptions = DecisionDriver.READ_OPTIONS.withTimeout(timeout);
+          ReadOptions readOptions =
+              DecisionDriver.READ_OPTIONS
+                  .withTimeout(timeout)
+                  .withFallback(options.decisionFallback());
           return write == null
               ? client.read(reads, readOptions)
               : client.decide(encoder.encodeWrites(List.of(write)).getFirst(), reads, readOptions);
@@ -280,6 +285,9 @@ public final class BenchRun {
     facts.put("decide", options.decides());
     if (options.decisionTimeout() != null) {
       facts.put("decision_timeout_ms", options.decisionTimeout().toMillis());
+    }
+    if (options.decides()) {
+      facts.put("decision_fallback", options.decisionFallback().name().toLowerCase(Locale.ROOT));
     }
     facts.put("node_count", workload.getScale().nodeCount());
     facts.put("partition_count", context.admin().getPartitionCount());

@@ -8,6 +8,7 @@ import io.freshpipe.bench.report.Measurements;
 import io.freshpipe.bench.report.Schedule;
 import io.freshpipe.bench.workload.EventGenerator;
 import io.freshpipe.bench.workload.ViewModel;
+import io.freshpipe.client.Consistency;
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.OnStale;
@@ -41,6 +42,7 @@ final class DecisionDriver {
   private final Measurements measurements;
   private final DecisionReader reader;
   private final @Nullable DecisionWrites writes;
+  private final boolean hasSessionFallback;
   private final int index;
   private final String name;
   private final Pacer pacer;
@@ -61,6 +63,8 @@ final class DecisionDriver {
     this.reader = reader;
     this.writes = writes;
     this.index = index;
+    hasSessionFallback =
+        context.options().decisionFallback() == Consistency.SESSION && !reader.readsLatest();
 
     Generator process = context.options().generator();
     name = process.index() + "/" + index;
@@ -199,6 +203,11 @@ final class DecisionDriver {
         }
         check =
             result.beforeWrite() ? HistoryChecker::checkBeforeWrite : HistoryChecker::checkFallback;
+        if (hasSessionFallback
+            && !result.beforeWrite()
+            && !Objects.requireNonNull(decision.write()).isAcknowledged()) {
+          request = request.withSessionConsistency();
+        }
       }
       context.recorder().checkResult(request, result, receivedNanos, check);
     }

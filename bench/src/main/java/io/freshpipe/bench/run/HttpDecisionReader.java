@@ -1,6 +1,7 @@
 package io.freshpipe.bench.run;
 
 import io.freshpipe.bench.check.TrackedWrite;
+import io.freshpipe.client.Consistency;
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.Features;
 import io.freshpipe.client.KeyRead;
@@ -23,7 +24,7 @@ import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Reads each decision with one request: in a sidecar's session, or else as a latest read. */
-record HttpDecisionReader(HttpConnections connections, boolean usesSidecar)
+record HttpDecisionReader(HttpConnections connections, boolean usesSidecar, Consistency fallback)
     implements DecisionReader {
   // A node refuses a read at its timeout.
   private static final Duration RESPONSE_MARGIN = Duration.ofSeconds(1);
@@ -58,6 +59,9 @@ record HttpDecisionReader(HttpConnections connections, boolean usesSidecar)
       json.writeStartObject().writeStringProperty("on_stale", "mark");
       if (usesSidecar) {
         json.writeStringProperty("session_token", "sidecar");
+      }
+      if (fallback == Consistency.SESSION) {
+        json.writeStringProperty("fallback", "session");
       }
       json.writeNumberProperty("timeout_ms", Math.max(1, timeout.toMillis()));
       json.writePOJOProperty(

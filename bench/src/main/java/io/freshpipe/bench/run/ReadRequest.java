@@ -33,6 +33,10 @@ record ReadRequest(
         && toAnswer(result, sentNanos).computeCoveredNanos() >= nanos;
   }
 
+  ReadRequest withSessionConsistency() {
+    return new ReadRequest(clientIndex, view, keyIndex, sentNanos, false, written);
+  }
+
   KeyRead toKeyRead(int version) {
     return new KeyRead(view.name(), version, view.keySpace().formatKey(keyIndex));
   }

@@ -3,6 +3,7 @@ package io.freshpipe.bench.run;
 import io.freshpipe.bench.cluster.Fault;
 import io.freshpipe.bench.workload.SeededHistory;
 import io.freshpipe.bench.workload.SeededReplays;
+import io.freshpipe.client.Consistency;
 import io.freshpipe.client.Credentials;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,6 +35,7 @@ public record RunOptions(
     LoadInterface loadInterface,
     boolean decides,
     @Nullable Duration decisionTimeout,
+    Consistency decisionFallback,
     @Nullable TopicOptions topics,
     String runId,
     Generator generator,

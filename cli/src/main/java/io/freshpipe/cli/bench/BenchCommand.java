@@ -23,6 +23,7 @@ import io.freshpipe.cli.seed.SeedCommand;
 import io.freshpipe.cli.seed.SeedTemplate;
 import io.freshpipe.cli.seed.SeededFormatCommand;
 import io.freshpipe.cli.seed.SeededFormatter;
+import io.freshpipe.client.Consistency;
 import io.freshpipe.client.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -169,6 +170,12 @@ public final class BenchCommand implements Callable<Integer> {
       description =
           "Ends each decision's call this long after it was due. Default: 1s after the call.")
   @Nullable Duration decisionTimeout;
+
+  @Option(
+      names = "--decision-fallback",
+      paramLabel = "latest|session",
+      description = "The consistency of the reads that replace late positions. Default: latest.")
+  Consistency decisionFallback = Consistency.LATEST;
 
   @Option(
       names = "--topics",
@@ -413,6 +420,7 @@ public final class BenchCommand implements Callable<Integer> {
               topics == null ? loadInterface : LoadInterface.KAFKA,
               decides,
               decisionTimeout,
+              decisionFallback,
               topics == null ? null : TopicOptions.parse(topics),
               id,
               generator,

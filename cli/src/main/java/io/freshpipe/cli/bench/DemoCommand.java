@@ -14,6 +14,7 @@ import io.freshpipe.bench.workload.Workload;
 import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.cli.cluster.ClusterOptions;
 import io.freshpipe.cli.cluster.LocalCluster;
+import io.freshpipe.client.Consistency;
 import io.freshpipe.client.Credentials;
 import java.io.Console;
 import java.io.IOException;
@@ -71,6 +72,7 @@ public final class DemoCommand implements Callable<Integer> {
               LoadInterface.JAVA,
               /* decides= */ true,
               null,
+              Consistency.LATEST,
               null,
               "",
               Generator.SINGLE,

@@ -436,6 +436,25 @@ final class DecisionIntegrationTest extends SharedClusterTest {
     return Files.readAllLines(output).stream().map(JsonMapper.shared()::readTree).toList();
   }
 
+  @Test
+  void sessionFallbackOfADuplicateHasTheEvent() throws Exception {
+    Object payment = createPayment("f-1", now, "fallback");
+    decide(1, payment, "", "cards");
+
+    JsonNode duplicate =
+        fixture
+            .callRoute(
+                2,
+                "POST",
+                "/v1/context",
+                "{\"reads\":[{\"view\":\"cards\"}],\"write\":{\"stream\":\"payments\",\"event\":%s},\"consistency\":\"session\",\"fallback\":\"session\",\"timeout_ms\":20000}"
+                    .formatted(payment))
+            .json();
+
+    assertThat(duplicate.at("/write/status").asString()).isEqualTo("DUPLICATE");
+    assertThat(duplicate.at("/results/0/features/count_1d").asInt()).isOne();
+  }
+
   private static Answer decide(int nodeId, Object event, String writeOptions, String view)
       throws Exception {
     return decide(nodeId, "payments", event, writeOptions, view);

@@ -8,7 +8,6 @@ import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.MissedPosition.Fallback;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * When and where a {@link PendingRead} makes its attempts. A round tries each replica once: the
@@ -143,8 +142,7 @@ final class AttemptSchedule {
       nextAttemptAt = now + backoff;
     } else if (!isSent() && position != null && !tryAcquireAttempt(candidates, now)) {
       wasFirstAttemptRefused = true;
-      nextAttemptAt =
-          now < position.getUrgentAt() ? position.getUrgentAt() : now + MAX_BACKOFF_NANOS;
+      nextAttemptAt = now + OVERDUE_DELAY_NANOS;
       return List.of();
     } else if (isSent() && !tryAcquireAttempt(candidates, now)) {
       nextAttemptAt = now < getOverdueAt() ? getOverdueAt() : now + recordOverdueAttempts(now);
@@ -212,8 +210,7 @@ final class AttemptSchedule {
   /** Returns the share of the budget that an attempt on one of {@code candidates} may use. */
   private double computeShare(List<Integer> candidates, long now) {
     if (!isSent()) {
-      return Objects.requireNonNull(read.findPendingPosition())
-          .computeLatestReadShare(candidates, now);
+      return computeFallbackShare(candidates, now);
     }
     boolean isSaturated = selector.areAllSaturated(candidates, now);
     boolean isHedge = expectsResponse(now);
@@ -233,6 +230,21 @@ final class AttemptSchedule {
     }
     // During an election, the hedges of latest reads cannot win, but those of session reads can.
     return AttemptBudget.computeOverdueShare(read.isLatest() ? 0 : now - getOverdueAt());
+  }
+
+  /**
+   * A fallback that waits for the budget ends too late. Only in an overload is a {@code latest}
+   * read not worth the positions that its polls displace.
+   */
+  private double computeFallbackShare(List<Integer> candidates, long now) {
+    if (!read.isLatest()) {
+      return AttemptBudget.UNLIMITED_SHARE;
+    } else if (candidates.stream().allMatch(nodeId -> context.admission().isLimited(nodeId, now))) {
+      return 0;
+    }
+    return selector.areAllSaturated(candidates, now)
+        ? AttemptBudget.RETRY_SHARE
+        : AttemptBudget.UNLIMITED_SHARE;
   }
 
   /** Returns whether a replica has recently failed, or given a bound that the sum makes stale. */

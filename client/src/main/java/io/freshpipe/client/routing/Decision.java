@@ -4,6 +4,7 @@ import static io.freshpipe.client.routing.ReadResults.UNKNOWN_PARTITION;
 import static io.freshpipe.client.routing.ReadResults.createRefusal;
 import static io.freshpipe.client.routing.ReadResults.createSkippedResult;
 
+import io.freshpipe.client.Consistency;
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.DecisionTrace.Shedding;
 import io.freshpipe.client.KeyRead;
@@ -205,7 +206,9 @@ final class Decision {
     shedReason = write != null && write.isStarted() ? null : findShedReason();
     areReadsShed =
         shedReason != null
-            && (isCallLate || write == null || !write.hasSpareReplicas(selector, now));
+            && (isCallLate
+                || write == null
+                || (!hasSessionFallback() && !write.hasSpareReplicas(now)));
     Map<EntityKey, PendingRead> lastReadByKey =
         reads.size() > MAX_SEARCHED_READS ? new HashMap<>() : null;
     for (int i = 0; i < reads.size() && !isSessionReset; i++) {
@@ -283,6 +286,10 @@ final class Decision {
     if (shedReason != null) {
       event.shedEvent(shedReason, startedAt, this::findRemovedName);
     } else {
+      if (hasSessionFallback()) {
+        // The other keys' positions then give a fallback its second clock.
+        lastReadings = createReadings(context.scheduler().getNow());
+      }
       event.sendEvent(
           session, options.timeout(), startedAt, times, this::findRemovedName, advanceRequester);
     }
@@ -535,10 +542,7 @@ final class Decision {
       return;
     }
     ClockReadings readings =
-        lastReadings != null && lastReadings.tryReuse(now)
-            ? lastReadings
-            : new ClockReadings(
-                context, now, selector.getHedgeDelay(false), options.maxStaleness().toNanos());
+        lastReadings != null && lastReadings.tryReuse(now) ? lastReadings : createReadings(now);
     lastReadings = readings;
     for (List<Integer> candidates : candidatesByRead) {
       selector.countCandidates(candidates, readings);
@@ -549,6 +553,16 @@ final class Decision {
         unsettledReads.get(i).sendAttempt(nodeId, readings, now, deadline);
       }
     }
+  }
+
+  private ClockReadings createReadings(long now) {
+    return new ClockReadings(
+        context, now, selector.getHedgeDelay(false), options.maxStaleness().toNanos());
+  }
+
+  private boolean hasSessionFallback() {
+    return options.fallback() == Consistency.SESSION
+        && options.consistency() == Consistency.SESSION;
   }
 
   private ReadResult refuseUnroutedRead(KeyRead read) {

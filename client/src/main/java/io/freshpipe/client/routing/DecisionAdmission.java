@@ -5,6 +5,7 @@ import static io.freshpipe.client.routing.Scheduler.SECOND;
 
 import io.freshpipe.protocol.message.Request;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -134,6 +135,10 @@ final class DecisionAdmission {
   /** Returns whether a node gets no extra requests, and no events of shed decisions. */
   boolean isLimited(int nodeId, long now) {
     return now < getLimit(nodeId).endsAt || isSilent(nodeId);
+  }
+
+  boolean isMajorityUnlimited(List<Integer> nodeIds, long now) {
+    return nodeIds.stream().filter(nodeId -> !isLimited(nodeId, now)).count() > nodeIds.size() / 2;
   }
 
   /** Returns whether decisions and their retries would only pile up, as at a paused node. */

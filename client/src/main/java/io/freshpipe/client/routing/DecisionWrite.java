@@ -34,7 +34,7 @@ final class DecisionWrite implements RecordListener, KeyListener {
   private static final long MAX_ANSWER_WAIT_NANOS = Limits.STALENESS_BUDGET.toNanos() / 8 * 7;
 
   /** A {@code latest} read takes two round trips, and may need a hedge. */
-  private static final long LATEST_READ_NANOS = 50 * Scheduler.MILLISECOND;
+  private static final long FALLBACK_NANOS = 50 * Scheduler.MILLISECOND;
 
   private record EntityRead(String entity, PositionRead read) {}
 
@@ -80,6 +80,11 @@ final class DecisionWrite implements RecordListener, KeyListener {
       return readRecords.contains(this);
     }
 
+    /** Returns 0 until the key has acknowledged the event. */
+    long getAcknowledgedOffset() {
+      return acknowledgedOffset;
+    }
+
     byte[] getBytes() {
       updateRecords();
       return Objects.requireNonNullElse(findRecord(initialRecord.entity()), initialRecord).bytes();
@@ -89,9 +94,7 @@ final class DecisionWrite implements RecordListener, KeyListener {
       return DecisionWrite.this.addUnstoredFields(arguments, view);
     }
 
-    /**
-     * Returns whether the key has acknowledged the event, and a {@code latest} read predates that.
-     */
+    /** Returns whether the key has acknowledged the event, and a fallback predates that. */
     boolean mayBeMissingFrom(Answer answer) {
       return !isAcknowledgmentWithdrawn
           && isAcknowledgedAbove(answer)
@@ -290,8 +293,9 @@ final class DecisionWrite implements RecordListener, KeyListener {
       EventRecord readRecord = new EventRecord(record);
       readRecords.add(readRecord);
       read.setEventRecord(readRecord);
-      read.requireLatest();
-      if (event.hasRecord(entity) && !isStarted() && !isShed) {
+      boolean isWritten = event.hasRecord(entity) && !isStarted();
+      read.requireEventConsistency(isWritten);
+      if (isWritten && !isShed) {
         String eventId =
             new String(
                 record.bytes(),
@@ -327,13 +331,20 @@ final class DecisionWrite implements RecordListener, KeyListener {
     return NodeAddress.NO_NODE;
   }
 
-  /** Returns whether replicas with spare capacity can serve all keys of the event. */
-  boolean hasSpareReplicas(ReplicaSelector selector, long now) {
+  /**
+   * Returns whether replicas that are not overloaded can serve {@code latest} reads of all keys.
+   */
+  boolean hasSpareReplicas(long now) {
     int partitionCount = context.routing().getPartitionCount();
     return context.admission().isOverloadLocal()
         && event.getRecords().stream()
             .allMatch(
-                record -> selector.hasSpareMajority(record.computePartition(partitionCount), now));
+                record ->
+                    context
+                        .admission()
+                        .isMajorityUnlimited(
+                            context.routing().getReplicas(record.computePartition(partitionCount)),
+                            now));
   }
 
   private int[] findLeaderIds() {
@@ -434,17 +445,13 @@ final class DecisionWrite implements RecordListener, KeyListener {
   }
 
   /**
-   * The last quarter of the time is for {@code latest} reads. Of a short timeout they get up to
-   * half, unless most acknowledgments take nearly that long.
+   * The last quarter of the time is for fallbacks. Of a short timeout they get up to half, unless
+   * most acknowledgments take nearly that long.
    */
   private long computeOverdueAt() {
-    long earliestAt = deadline - Math.min(LATEST_READ_NANOS, (deadline - sentAt) / 2);
+    long earliestAt = deadline - Math.min(FALLBACK_NANOS, (deadline - sentAt) / 2);
     long unusualAt = sentAt + 2 * router.getAcknowledgmentTimes().getMedian();
-    return Math.min(computeUrgentAt(), Math.max(earliestAt, unusualAt));
-  }
-
-  private long computeUrgentAt() {
-    return deadline - (deadline - sentAt) / 4;
+    return Math.min(deadline - (deadline - sentAt) / 4, Math.max(earliestAt, unusualAt));
   }
 
   /** Reports {@code UNKNOWN}, as if the acknowledgment had arrived after the deadline. */
@@ -553,7 +560,7 @@ final class DecisionWrite implements RecordListener, KeyListener {
 
   private void markReadsOverdue() {
     isOverdue = true;
-    positionReads.forEach(each -> each.read().markOverdue(computeUrgentAt()));
+    positionReads.forEach(each -> each.read().markOverdue());
     changeListener.run();
   }
 

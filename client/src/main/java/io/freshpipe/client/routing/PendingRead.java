@@ -58,14 +58,11 @@ final class PendingRead {
 
   private final BoundArguments initialArguments;
   private @Nullable Answer bestAnswer;
-  // A latest answer that the event's acknowledgment has made obsolete.
+  // A fallback that the event's acknowledgment has made obsolete.
   private @Nullable Answer unacknowledgedAnswer;
   private boolean isLatest;
   private DecisionWrite.@Nullable EventRecord eventRecord;
   private @Nullable PositionRead positionRead;
-  private Session.@Nullable DecisionRecord decisionRecord;
-  // What the session had observed when the event was first sent.
-  private long firstSendOffset;
 
   private boolean hasEnded;
   private long previousReadOffset;
@@ -119,34 +116,26 @@ final class PendingRead {
     target.setEventRecord(record);
   }
 
-  void requireLatest() {
-    isLatest = true;
+  /** {@code isFallback} is true if the read replaces the position of a valid, unsent record. */
+  void requireEventConsistency(boolean isFallback) {
+    isLatest |= !isFallback || options.fallback() == Consistency.LATEST;
   }
 
   /** Makes this read's own attempts a fallback for those of the result. */
   PositionRead createPositionRead(Session.DecisionRecord record, boolean isRetry, long deadline) {
-    decisionRecord = record;
-    synchronized (session) {
-      firstSendOffset =
-          session.beginDecision(
-              floor,
-              record,
-              target.computePartition(session.enterPartitionCount(target.getPartitionCount())),
-              isRetry,
-              context.scheduler().getNow());
-    }
-    positionRead = new PositionRead(context, selector, this, target, deadline, changeListener);
+    positionRead =
+        new PositionRead(
+            context,
+            selector,
+            this,
+            target,
+            session,
+            floor,
+            record,
+            isRetry,
+            deadline,
+            changeListener);
     return positionRead;
-  }
-
-  /**
-   * A record that this call appended follows all results from before the call, also those whose
-   * offsets the session has dropped. {@link #floor} has the later ones.
-   */
-  void onAppended() {
-    if (firstSendOffset == Long.MAX_VALUE) {
-      firstSendOffset = 0;
-    }
   }
 
   /** Returns whether this read is of {@code storedKey}, which is of entity {@code otherId}. */
@@ -218,7 +207,7 @@ final class PendingRead {
     }
     boolean needsOwnAnswer =
         !failures.hasNullGroup()
-            && (positionRead == null || positionRead.needsLatestRead(now) || isPositionBehind());
+            && (positionRead == null || positionRead.needsFallback(now) || isPositionBehind());
     if (needsOwnAnswer) {
       adoptOvertakingAnswer(now);
     }
@@ -371,7 +360,9 @@ final class PendingRead {
                     id,
                     sentArguments.values(),
                     Position.CURRENT,
-                    getMinOffset(),
+                    Math.max(
+                        getMinOffset(),
+                        eventRecord == null ? 0 : eventRecord.getAcknowledgedOffset()),
                     deadline,
                     isLatest,
                     isFallback),
@@ -417,8 +408,8 @@ final class PendingRead {
           .attemptBudget()
           .recordWin(!context.pool().getEndpoint(result.nodeId()).isSaturated(now));
     }
-    if (decisionRecord != null) {
-      session.recordFirstSend(floor, decisionRecord, firstSendOffset, now);
+    if (positionRead != null) {
+      positionRead.recordFirstSend(now);
     }
     floor.release();
     boolean isShareable =
@@ -448,8 +439,7 @@ final class PendingRead {
     }
     return positionRead == null || positionRead.hasEnded()
         ? null
-        : new DeliveryOrder.PendingResult(
-            floor, DeliveryOrder.UNKNOWN_OFFSET, firstSendOffset, /* isPosition= */ true);
+        : positionRead.createUnknownResult();
   }
 
   /** Returns null if the read has a fresh position, or is not of one of the event's keys. */
@@ -498,15 +488,8 @@ final class PendingRead {
     return !isFresh(answer, now) && bestAnswer != null && isFresh(bestAnswer, now) ? null : answer;
   }
 
-  /**
-   * Returns whether the position precedes an earlier result for the key, of the decision or the
-   * session, or what the session had observed before it sent the event.
-   */
   private boolean isPositionBehind() {
-    Answer answer = positionRead == null ? null : positionRead.findAnswer();
-    return answer != null
-        && (answer.context().offset() < Math.max(firstSendOffset, previousReadOffset)
-            || answer.context().offset() < floor.getOffset());
+    return positionRead != null && positionRead.isBehind(previousReadOffset);
   }
 
   /** Ends the read without a result. */

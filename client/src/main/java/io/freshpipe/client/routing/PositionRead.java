@@ -3,6 +3,7 @@ package io.freshpipe.client.routing;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 
 import io.freshpipe.client.MissedPosition.Cause;
+import io.freshpipe.client.Session;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.ReadEvent.Position;
 import io.freshpipe.protocol.message.Response;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The attempts to read one key just before its decision's event. The first travels with the write.
  * Once that is acknowledged, any replica can find the position. If none serves it, the {@link
- * PendingRead} makes a {@code latest} read.
+ * PendingRead} makes a fallback read.
  */
 final class PositionRead {
   private static final long ROUND_DELAY_NANOS = 20 * MILLISECOND;
@@ -23,6 +24,9 @@ final class PositionRead {
   private final ReplicaSelector selector;
   private final PendingRead read;
   private final ReadTarget target;
+  private final Session session;
+  private final Session.KeyFloor floor;
+  private final Session.DecisionRecord record;
   private final long deadline;
   private final Runnable changeListener;
   private final Scheduler.Timer timer;
@@ -45,23 +49,37 @@ final class PositionRead {
   private boolean isCancelled;
   private boolean isAppended;
   private boolean isOverdue;
-  private long urgentAt = Scheduler.DISTANT_PAST;
+  // What the session had observed when the event was first sent.
+  private long firstSendOffset;
 
   PositionRead(
       CoreContext context,
       ReplicaSelector selector,
       PendingRead read,
       ReadTarget target,
+      Session session,
+      Session.KeyFloor floor,
+      Session.DecisionRecord record,
+      boolean isRetry,
       long deadline,
       Runnable changeListener) {
     this.context = context;
     this.selector = selector;
     this.read = read;
     this.target = target;
+    this.session = session;
+    this.floor = floor;
+    this.record = record;
     this.deadline = deadline;
     this.changeListener = changeListener;
     timer = context.scheduler().createTimer(this::sendNextAttempt);
-    context.attemptBudget().recordRead(context.scheduler().getNow());
+    long now = context.scheduler().getNow();
+    context.attemptBudget().recordRead(now);
+    synchronized (session) {
+      int partition =
+          target.computePartition(session.enterPartitionCount(target.getPartitionCount()));
+      firstSendOffset = session.beginDecision(floor, record, partition, isRetry, now);
+    }
   }
 
   /** Returns null until the write has shown that the position is that of this decision's copy. */
@@ -86,10 +104,34 @@ final class PositionRead {
    * A {@code latest} read costs more than a shed position, which any replica can serve once the
    * write is acknowledged.
    */
-  boolean needsLatestRead(long now) {
+  boolean needsFallback(long now) {
     return (hasEnded || isOverdue)
         && !hasFreshAnswer(now)
-        && (shedError == null || (!hasEnded && acknowledgedOffset == NO_OFFSET));
+        && (shedError == null
+            || !read.isLatest()
+            || (!hasEnded && acknowledgedOffset == NO_OFFSET));
+  }
+
+  /**
+   * Returns whether the position precedes an earlier result for the key, of the decision or the
+   * session, or what the session had observed before it sent the event.
+   */
+  boolean isBehind(long previousReadOffset) {
+    Answer position = findAnswer();
+    return position != null
+        && (position.context().offset() < Math.max(firstSendOffset, previousReadOffset)
+            || position.context().offset() < floor.getOffset());
+  }
+
+  /** Returns the result for which later ones wait until there is an answer. */
+  DeliveryOrder.PendingResult createUnknownResult() {
+    return new DeliveryOrder.PendingResult(
+        floor, DeliveryOrder.UNKNOWN_OFFSET, firstSendOffset, /* isPosition= */ true);
+  }
+
+  /** Lets a retry of the event continue this call. */
+  void recordFirstSend(long now) {
+    session.recordFirstSend(floor, record, firstSendOffset, now);
   }
 
   /** Returns the {@code candidates} that are not already late with the position, or else all. */
@@ -97,20 +139,6 @@ final class PositionRead {
     List<Integer> others = new ArrayList<>(candidates);
     others.removeIf(nodeId -> isPending(nodeId) || excludedNodes.contains(nodeId));
     return others.isEmpty() || hasEnded ? candidates : others;
-  }
-
-  /** Returns the share of the budget for a {@code latest} read beside the attempts. */
-  double computeLatestReadShare(List<Integer> candidates, long now) {
-    if (candidates.stream().allMatch(nodeId -> context.admission().isLimited(nodeId, now))) {
-      return 0;
-    } else if (selector.areAllSaturated(candidates, now)) {
-      return AttemptBudget.RETRY_SHARE;
-    }
-    return now >= urgentAt ? AttemptBudget.UNLIMITED_SHARE : AttemptBudget.OVERDUE_SHARE;
-  }
-
-  long getUrgentAt() {
-    return urgentAt;
   }
 
   /**
@@ -153,13 +181,9 @@ final class PositionRead {
     return shedError;
   }
 
-  /**
-   * Starts the {@code latest} read beside the attempts, so that it can end before the deadline.
-   * Until {@code newUrgentAt}, the budget may defer it.
-   */
-  void markOverdue(long newUrgentAt) {
+  /** Starts the fallback beside the attempts, so that it can end before the deadline. */
+  void markOverdue() {
     isOverdue = true;
-    urgentAt = newUrgentAt;
   }
 
   void sendWithWrite(int nodeId) {
@@ -171,9 +195,15 @@ final class PositionRead {
     }
   }
 
+  /**
+   * A record that this call appended follows all results from before the call, also those whose
+   * offsets the session has dropped. {@link #floor} has the later ones.
+   */
   void onAppended() {
     isAppended = true;
-    read.onAppended();
+    if (firstSendOffset == Long.MAX_VALUE) {
+      firstSendOffset = 0;
+    }
   }
 
   void onAcknowledged(long offset) {

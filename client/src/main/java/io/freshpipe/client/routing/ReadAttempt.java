@@ -96,9 +96,11 @@ final class ReadAttempt {
 
   /** Returns whether the answer still waits for a reading. */
   boolean recheckAnswer() {
-    // Most readings are for other attempts.
+    // Most readings are for other attempts, but any may replace one that is late.
+    boolean needsAnyClock = areReadingsLate && peerElapsedNanos == ClockSum.UNKNOWN_NANOS;
     isWaiting =
-        unverifiedAnswer != null && (readings.areAllPending(awaitedClocks) || checkAnswer());
+        unverifiedAnswer != null
+            && ((!needsAnyClock && readings.areAllPending(awaitedClocks)) || checkAnswer());
     return isWaiting;
   }
 

@@ -201,19 +201,6 @@ final class ReplicaSelector {
     return nodeIds.stream().allMatch(id -> context.pool().getEndpoint(id).isSaturated(now));
   }
 
-  /** Returns whether a majority of a partition's replicas has time for a {@code latest} read. */
-  boolean hasSpareMajority(int partition, long now) {
-    List<Integer> replicaIds = context.routing().getReplicas(partition);
-    int spareCount = 0;
-    for (int nodeId : replicaIds) {
-      if (!context.admission().isLimited(nodeId, now)
-          && !context.pool().getEndpoint(nodeId).isSaturated(now)) {
-        spareCount++;
-      }
-    }
-    return spareCount > replicaIds.size() / 2;
-  }
-
   /** Returns the first of {@code nodeIds} that is not avoided for its load, or else the first. */
   int selectLeastLoaded(List<Integer> nodeIds, long now) {
     return nodeIds.stream()

@@ -189,11 +189,14 @@ final class FakeCluster implements ClientTransport {
 
   /** Decides on a payment of one card, and returns the result that arrives by its timeout. */
   DecisionContext awaitDecision(long timeoutMillis) {
+    return awaitDecision(ReadOptions.DEFAULT.withTimeout(Duration.ofMillis(timeoutMillis)));
+  }
+
+  DecisionContext awaitDecision(ReadOptions options) {
     EncodedEvent event =
         core.getEncoder().encode("payments", Fixtures.createEvent("e1"), OptionalLong.empty());
-    ReadOptions options = ReadOptions.DEFAULT.withTimeout(Duration.ofMillis(timeoutMillis));
     return awaitResult(
-        timeoutMillis + 1,
+        options.timeout().toMillis() + 1,
         callback ->
             core.decide(event, false, List.of(KeyRead.ofEvent("cards")), options, callback));
   }

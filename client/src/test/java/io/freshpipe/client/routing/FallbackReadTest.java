@@ -3,15 +3,23 @@ package io.freshpipe.client.routing;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.Consistency;
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.MissedPosition;
+import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.protocol.message.Request;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The {@code latest} read of a decision with a timeout of 90 ms, whose leader is node 1. */
+/** The fallback read of a decision with a timeout of 90 ms, whose leader is node 1. */
 class FallbackReadTest {
+  private static final ReadOptions SESSION_FALLBACK =
+      ReadOptions.DEFAULT.withTimeout(Duration.ofMillis(90)).withFallback(Consistency.SESSION);
+
   private final FakeCluster cluster = new FakeCluster();
 
   @Test
@@ -30,6 +38,34 @@ class FallbackReadTest {
                 MissedPosition.Cause.LEADER_SILENT,
                 MissedPosition.Fallback.FRESH,
                 45 * MILLISECOND));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SESSION, SESSION, false", "SESSION, LATEST, true", "LATEST, SESSION, true"})
+  void fallbackIsLatestUnlessBothOptionsAreSession(
+      Consistency consistency, Consistency fallback, boolean isLatest) {
+    cluster.getNode(1).isPaused = true;
+
+    DecisionContext decision =
+        cluster.awaitDecision(SESSION_FALLBACK.withConsistency(consistency).withFallback(fallback));
+
+    assertThat(decision.getStatus()).isEqualTo(ReadStatus.FRESH);
+    assertThat(cluster.getNode(decision.results().get(0).nodeId()).reads)
+        .singleElement()
+        .matches(read -> read.latest() == isLatest);
+  }
+
+  @Test
+  void sessionFallbackHasAnAcknowledgedEvent() {
+    cluster.shedsPositions = true;
+    cluster.nodes.forEach(node -> node.offset = 0);
+    cluster.getNode(1).delay = 50 * MILLISECOND;
+    cluster.scheduleTask(60 * MILLISECOND, () -> cluster.nodes.forEach(node -> node.offset = 1000));
+
+    DecisionContext decision = cluster.awaitDecision(SESSION_FALLBACK);
+
+    assertThat(decision.write().status()).isEqualTo(WriteStatus.ACCEPTED);
+    assertThat(decision.results().get(0).offset()).isEqualTo(1000);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.client.Consistency;
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.ReadCause;
@@ -158,7 +159,7 @@ final class ClientHistory {
 
   /** Returns the recorder for a decision on {@code event} that is sent now. */
   Consumer<DecisionContext> beginDecision(
-      int clientId, Map<String, Object> event, EncodedEvent encoded) {
+      int clientId, Map<String, Object> event, EncodedEvent encoded, Consistency fallback) {
     Map<String, Long> latestOffsets = new HashMap<>();
     for (String entity : SimulatedPipeline.ENTITIES) {
       String key = (String) event.get(entity);
@@ -173,7 +174,12 @@ final class ClientHistory {
         }
         boolean mayBeRetry =
             result.beforeWrite() && decision.write().status() != WriteStatus.ACCEPTED;
-        long minOffset = mayBeRetry ? 0 : latestOffsets.getOrDefault(result.key(), 0L);
+        boolean isSessionRead =
+            fallback == Consistency.SESSION
+                && !result.beforeWrite()
+                && !decision.write().isAcknowledged();
+        long minOffset =
+            mayBeRetry || isSessionRead ? 0 : latestOffsets.getOrDefault(result.key(), 0L);
         if (!result.beforeWrite() && decision.write().status() == WriteStatus.ACCEPTED) {
           for (Map.Entry<String, Long> written : decision.write().offsets().entrySet()) {
             if (event.get(written.getKey()).equals(result.key())) {

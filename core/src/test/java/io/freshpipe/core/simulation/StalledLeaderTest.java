@@ -4,6 +4,7 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.Consistency;
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
@@ -13,7 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** Decisions with {@code write} and a short timeout, while one node at a time stands still. */
+/** Decisions with {@code write} and a short timeout, while nodes stall. */
 class StalledLeaderTest {
   @AutoClose private final StallingCluster cluster = new StallingCluster(6, 2);
 
@@ -52,6 +53,25 @@ class StalledLeaderTest {
     assertThat(decisions).allMatch(decision -> decision.getStatus() == ReadStatus.FRESH);
     assertThat(decisions).allMatch(decision -> decision.waitedMillis() <= 90);
     assertThat(decisions).anyMatch(decision -> !decision.write().isAcknowledged());
+    checkAcknowledgedEvents(decisions);
+  }
+
+  @Test
+  void sessionFallbackNeedsNoQuorum() {
+    cluster.options = StallingCluster.OPTIONS.withFallback(Consistency.SESSION);
+    for (int i = 0; i < 12; i++) {
+      cluster.scheduleStall(1 + i % 6, (50 + i * 300L) * MILLISECOND, 100 * MILLISECOND);
+      cluster.scheduleStall(1 + (i + 1) % 6, (70 + i * 300L) * MILLISECOND, 100 * MILLISECOND);
+    }
+
+    List<DecisionContext> decisions = cluster.runDecisions(2000, 4 * SECOND);
+
+    assertThat(decisions).allMatch(decision -> decision.getStatus() == ReadStatus.FRESH);
+    assertThat(decisions).anyMatch(decision -> !decision.write().isAcknowledged());
+    checkAcknowledgedEvents(decisions);
+  }
+
+  private static void checkAcknowledgedEvents(List<DecisionContext> decisions) {
     for (DecisionContext decision : decisions) {
       for (ReadResult result : decision.results()) {
         if (decision.write().isAcknowledged() && !result.beforeWrite()) {

@@ -45,6 +45,7 @@ final class StallingCluster implements AutoCloseable {
 
   final DirectedCluster nodes;
   final List<SimulatedClient> clients;
+  ReadOptions options = OPTIONS;
   private final SplittableRandom random = new SplittableRandom(1);
   private int paymentCount;
 
@@ -84,7 +85,7 @@ final class StallingCluster implements AutoCloseable {
               client
                   .getCore()
                   .decide(
-                      client.encodePayment(createPayment()), false, READS, OPTIONS, decisions::add);
+                      client.encodePayment(createPayment()), false, READS, options, decisions::add);
       nodes.timeline.schedule(random.nextLong(durationNanos), () -> client.runOnLoop(decision));
     }
     nodes.timeline.runFor(durationNanos);

@@ -350,8 +350,11 @@ final class Workload {
     ReadOptions options =
         ReadOptions.DEFAULT
             .withOnStale(random.nextBoolean() ? OnStale.MARK : OnStale.REFUSE)
-            .withTimeout(Duration.ofSeconds(random.nextInt(1, 4)));
-    Consumer<DecisionContext> recorder = history.beginDecision(client.getId(), payment, event);
+            .withTimeout(Duration.ofSeconds(random.nextInt(1, 4)))
+            .withFallback(
+                timeline.getNowNanos() % 3 == 0 ? Consistency.SESSION : Consistency.LATEST);
+    Consumer<DecisionContext> recorder =
+        history.beginDecision(client.getId(), payment, event, options.fallback());
     pendingWriteCount++;
     client.runOnLoop(
         () ->

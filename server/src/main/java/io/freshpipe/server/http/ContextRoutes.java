@@ -57,6 +57,7 @@ final class ContextRoutes {
           "on_stale",
           "timeout_ms",
           "consistency",
+          "fallback",
           "session_token");
   private static final List<String> READ_PROPERTIES =
       List.of("view", "table", "key", "version", "features");
@@ -328,6 +329,9 @@ final class ContextRoutes {
             body.hasProperty("consistency")
                 ? body.getEnum("consistency", Consistency.class)
                 : defaultConsistency);
+    if (body.hasProperty("fallback")) {
+      options = options.withFallback(body.getEnum("fallback", Consistency.class));
+    }
     if (body.hasProperty("request")) {
       options = options.withRequest(body.getMap("request"));
     }

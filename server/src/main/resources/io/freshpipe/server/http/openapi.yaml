@@ -925,6 +925,7 @@ components:
         on_stale: {type: string, enum: [refuse, mark], default: refuse}
         timeout_ms: {type: integer, minimum: 1, maximum: 120000, default: 1000}
         consistency: {type: string, enum: [latest, session], description: "The default is session with a token, and latest without."}
+        fallback: {type: string, enum: [latest, session], default: latest, description: "With write, the consistency of the reads that replace late positions. session needs the consistency session too."}
         session_token: {type: string}
 
     ReadStatus: {type: string, enum: [FRESH, STALE, REFUSED, SKIPPED], description: Only a result can be SKIPPED.}
