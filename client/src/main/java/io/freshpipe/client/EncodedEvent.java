@@ -67,12 +67,17 @@ public final class EncodedEvent {
     }
   }
 
-  /** The input of an event that a newer catalog may encode differently. */
+  /**
+   * The input of an event that a newer catalog may encode differently.
+   *
+   * @param isConfirmed see {@link #withConfirmedCatalog}
+   */
   record Input(
       String stream,
       Supplier<Map<String, ? extends @Nullable Object>> source,
       long heapBytes,
-      OptionalLong importStartMillis) {
+      OptionalLong importStartMillis,
+      boolean isConfirmed) {
     Input(
         String stream,
         Map<String, ? extends @Nullable Object> properties,
@@ -81,7 +86,8 @@ public final class EncodedEvent {
           stream,
           () -> properties,
           estimateMapBytes(properties, EventEncoder.MAX_COPIED_DEPTH),
-          importStartMillis);
+          importStartMillis,
+          false);
     }
 
     Map<String, ? extends @Nullable Object> properties() {
@@ -352,7 +358,20 @@ public final class EncodedEvent {
    * invalid by that catalog. A write encodes it again if the cluster's catalog is newer.
    */
   public boolean isProvisional() {
-    return input != null;
+    return input != null && !input.isConfirmed();
+  }
+
+  /**
+   * For a node's gateway. Returns a valid event as no longer provisional, so that no leader checks
+   * its catalog. The caller must have proven that its catalog was current when the event arrived.
+   */
+  public EncodedEvent withConfirmedCatalog() {
+    return input == null || error != null
+        ? this
+        : withInput(
+            new Input(
+                input.stream(), input.source(), input.heapBytes(), input.importStartMillis(), true),
+            unknownFieldCount);
   }
 
   /**

@@ -75,7 +75,7 @@ public final class EventEncoder {
     return event.withInput(
         properties instanceof ParsedProperties parsed
             ? new EncodedEvent.Input(
-                stream, parsed.getParser(), parsed.getTextBytes(), importStartMillis)
+                stream, parsed.getParser(), parsed.getTextBytes(), importStartMillis, false)
             : new EncodedEvent.Input(
                 stream, copyProperties(properties, MAX_COPIED_DEPTH), importStartMillis),
         unknownFieldCount);

@@ -37,6 +37,7 @@ final class CommitPoller {
   private final Queue<CommitWait> commitWaits = new ArrayDeque<>();
   private long pollCount;
   private long pollAllowedNanos;
+  private long confirmedPollNumber;
 
   /** Releases the reads from before a poll. */
   interface ReadReleaser {
@@ -75,6 +76,16 @@ final class CommitPoller {
         && replica.getGroup().getLeaderContactNanos() < nowNanos - LEADER_SILENCE_NANOS) {
       requestPoll(replica);
     }
+  }
+
+  /** Returns the number of the last poll that has started. */
+  long getLastPollNumber() {
+    return pollCount;
+  }
+
+  /** Returns the number of the last poll that a current majority of some partition has answered. */
+  long getConfirmedPollNumber() {
+    return confirmedPollNumber;
   }
 
   /** Returns when {@link #startDuePoll} must run next. */
@@ -169,7 +180,11 @@ final class CommitPoller {
     poll.reportsByNode().put(peerId, report);
     poll.reportsByNode().putIfAbsent(context.getNodeId(), ownReport);
     Membership membership = replica.getGroup().getMembership();
-    if (tryReleaseReads(poll, membership, ownReport.lastIndex())) {
+    boolean isReleased = tryReleaseReads(poll, membership, ownReport.lastIndex());
+    if (isReleased || CommitReport.provesWatermark(Long.MAX_VALUE, poll.reportsByNode())) {
+      confirmedPollNumber = Math.max(confirmedPollNumber, pollNumber);
+    }
+    if (isReleased) {
       polls.remove(report.groupId());
     } else if (CommitReport.isCoveredByMajority(Long.MAX_VALUE, membership, poll.reportsByNode())) {
       commitWaits.add(

@@ -151,6 +151,12 @@ public class Node {
     shards.runOnShard(shard, () -> shard.getRouting().confirmCatalog(reply));
   }
 
+  /** See {@link RoutingService#proveCatalog}. It replies on any shard's loop. */
+  public void proveCatalog(long metadataVersion, Consumer<Boolean> reply) {
+    Shard shard = shards.selectShardWithPartitions(context.getNowNanos());
+    shards.runOnShard(shard, () -> shard.getRouting().proveCatalog(metadataVersion, reply));
+  }
+
   public void handleAdmin(AdminCommand command, Consumer<AdminResult> reply) {
     control.handleAdmin(command, reply);
   }

@@ -7,6 +7,7 @@ import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request.GetRouting;
 import io.freshpipe.protocol.message.Response;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -31,15 +32,17 @@ final class RoutingService {
   private final ShardContext context;
   private final ControlLink control;
   private final ReplicaSet replicaSet;
+  private final CommitPoller poller;
   private final RoutingUpdates updates = new RoutingUpdates();
   private final Queue<DelayedRequest> delayedRequests = new ArrayDeque<>();
   private final Queue<Confirmation> confirmations = new ArrayDeque<>();
 
-  private record Confirmation(Consumer<Boolean> reply, long arrivalNanos) {}
+  private record Confirmation(Consumer<Boolean> reply, long arrivalNanos, long lastPollNumber) {}
 
   private record DelayedRequest(GetRouting request, Consumer<Response> reply, long arrivalNanos) {}
 
-  RoutingService(ShardContext context, ControlLink control, ReplicaSet replicaSet) {
+  RoutingService(ShardContext context, ControlLink control, ReplicaSet replicaSet, CommitPoller poller) {
+    this.poller = poller;
     this.replicaSet = replicaSet;
     this.context = context;
     this.control = control;
@@ -69,13 +72,35 @@ final class RoutingService {
   void confirmCatalog(Consumer<Boolean> reply) {
     if (holdsLease()) {
       reply.accept(true);
-    } else if (!hasProofAfter(getLeaseStartNanos())) {
-      reply.accept(false);
     } else {
-      confirmations.add(new Confirmation(reply, context.getNowNanos()));
-      replicaSet.getReplicas().stream()
-          .max(Comparator.comparingLong(replica -> replica.getGroup().getProofNanos()))
-          .ifPresent(replica -> replica.getGroup().requestProof());
+      confirmByRoundTrip(reply);
+    }
+  }
+
+  /**
+   * Replies whether a round trip shows that no command after {@code metadataVersion} succeeded
+   * before this call. Unlike a lease, that rests on no clock.
+   */
+  void proveCatalog(long metadataVersion, Consumer<Boolean> reply) {
+    confirmByRoundTrip(
+        isCurrent -> reply.accept(isCurrent && context.getMetadataVersion() <= metadataVersion));
+  }
+
+  /** A poll waits for no flush. If it is lost, the next proof of any replica suffices too. */
+  private void confirmByRoundTrip(Consumer<Boolean> reply) {
+    if (!hasProofAfter(getLeaseStartNanos())) {
+      reply.accept(false);
+      return;
+    }
+    confirmations.add(new Confirmation(reply, context.getNowNanos(), poller.getLastPollNumber()));
+    Replica replica =
+        Collections.max(
+            replicaSet.getReplicas(),
+            Comparator.comparingLong(each -> each.getGroup().getProofNanos()));
+    if (replica.getGroup().getHostPeerIds().isEmpty()) {
+      replica.getGroup().requestProof();
+    } else {
+      poller.requestPoll(replica);
     }
   }
 
@@ -83,7 +108,7 @@ final class RoutingService {
   void completeConfirmations(long nowNanos) {
     while (!confirmations.isEmpty()) {
       long arrivalNanos = confirmations.element().arrivalNanos();
-      boolean hasProof = hasProofAfter(arrivalNanos);
+      boolean hasProof = poller.getConfirmedPollNumber() > confirmations.element().lastPollNumber() || hasProofAfter(arrivalNanos);
       if (!hasProof && nowNanos - arrivalNanos < PROOF_TIMEOUT_NANOS) {
         return;
       }

@@ -128,10 +128,10 @@ public final class Shard {
             controlService,
             context,
             metadata -> metadataStep.runAction(() -> applyMetadata(metadata)));
-    routing = new RoutingService(context, control, replicaSet);
+    commitPoller = new CommitPoller(context, replicaSet);
+    routing = new RoutingService(context, control, replicaSet, commitPoller);
     observedOffsets = new ObservedOffsetCheck(context);
 
-    commitPoller = new CommitPoller(context, replicaSet);
     pacer = new CyclePacer(context.getNowNanos());
     ticker =
         new NodeTicker(

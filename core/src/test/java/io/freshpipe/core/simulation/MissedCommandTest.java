@@ -13,6 +13,7 @@ import io.freshpipe.client.ReadResult;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
@@ -23,6 +24,8 @@ import io.freshpipe.protocol.message.Response;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -248,6 +251,35 @@ class MissedCommandTest {
     assertThat(isConfirmed && !getCatalog(nodeId).findView("cards", 2).active()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void proofFailsForTheVersionBeforeACommand(boolean isOutdated) {
+    startCluster(0);
+    applyVersion(2);
+    int nodeId = replicaIds.getLast();
+    long metadataVersion = getMetadata().version();
+    assertThat(proveCatalog(nodeId, metadataVersion)).isTrue();
+    if (isOutdated) {
+      cutFromMetadataGroup(nodeId);
+      delayLinks(nodeId, 200);
+    }
+    requireSuccess(new AdminCommand.Promote("cards", 2));
+    assertThat(getCatalog(nodeId).findView("cards", 2).active()).isEqualTo(!isOutdated);
+
+    assertThat(proveCatalog(nodeId, metadataVersion)).isFalse();
+  }
+
+  @Test
+  void nodeThatHasJustBeenIsolatedHasALeaseButNoProof() {
+    startCluster(0);
+    int nodeId = replicaIds.getLast();
+    assertThat(proveCatalog(nodeId, Long.MAX_VALUE)).isTrue();
+    isolateNodes(List.of(nodeId));
+
+    assertThat(confirmCatalog(nodeId)).isTrue();
+    assertThat(proveCatalog(nodeId, Long.MAX_VALUE)).isFalse();
+  }
+
   @Test
   void replicaWithAnOlderDiskFormsNoMajorityWithoutTheCommand() {
     startCluster(0);
@@ -282,12 +314,20 @@ class MissedCommandTest {
   }
 
   private boolean confirmCatalog(int nodeId) {
+    return checkCatalog(nodeId, Node::confirmCatalog);
+  }
+
+  private boolean proveCatalog(int nodeId, long metadataVersion) {
+    return checkCatalog(nodeId, (node, reply) -> node.proveCatalog(metadataVersion, reply));
+  }
+
+  private boolean checkCatalog(int nodeId, BiConsumer<Node, Consumer<Boolean>> check) {
     List<Boolean> replies = new ArrayList<>();
     SimulatedProcess process = test.cluster.findProcess(nodeId);
-    process.runOnLoop(() -> process.getNode().confirmCatalog(replies::add));
+    process.runOnLoop(() -> check.accept(process.getNode(), replies::add));
     // No simulated time passes within a step, so only a second call sends a later clock reading.
     test.timeline.runFor(MILLISECOND / 100);
-    process.runOnLoop(() -> process.getNode().confirmCatalog(_ -> {}));
+    process.runOnLoop(() -> check.accept(process.getNode(), _ -> {}));
     test.waitUntil(() -> !replies.isEmpty());
     return replies.getFirst();
   }

@@ -78,6 +78,12 @@ public interface NodeGateway extends DataGateway {
   /** Returns whether the node is certain to have every command that has succeeded. */
   CompletableFuture<Boolean> hasCurrentCatalog();
 
+  /**
+   * Returns whether a round trip with a majority shows that no command after {@code
+   * metadataVersion} succeeded before this call.
+   */
+  CompletableFuture<Boolean> proveCatalog(long metadataVersion);
+
   /** Returns cluster time, or 0 while one wrong clock could set it. */
   CompletableFuture<Long> getTrustedTimeMillis();
 }

@@ -186,6 +186,11 @@ public final class EventLoopGateway implements NodeGateway {
   }
 
   @Override
+  public CompletableFuture<Boolean> proveCatalog(long metadataVersion) {
+    return callNode(LOCAL_TIMEOUT_SECONDS, reply -> node.proveCatalog(metadataVersion, reply));
+  }
+
+  @Override
   public int getFeatureLevel() {
     ClusterMetadata metadata = node.getMetadata();
     return metadata == null ? 0 : metadata.featureLevel();

@@ -162,6 +162,11 @@ public record ClientBackend(
         OptionalLong.empty(), WRITE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
   }
 
+  @Override
+  public CompletableFuture<Boolean> proveCatalog(long metadataVersion) {
+    return node.proveCatalog(metadataVersion).exceptionally(_ -> false);
+  }
+
   private void completeAfterRefresh(CompletableFuture<OptionalLong> result) {
     // Even an isolated node serves a client's first table, so only a later one is a confirmation.
     CompletableFuture<RoutingTable> refresh =

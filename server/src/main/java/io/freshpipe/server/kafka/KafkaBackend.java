@@ -10,6 +10,7 @@ import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.server.format.ValueDecoder;
+import io.freshpipe.server.gateway.NodeGateway;
 import io.freshpipe.server.gateway.RequestMemory;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,9 @@ public interface KafkaBackend {
    * #getCatalogVersion} has reached it. The result is empty after the write timeout.
    */
   CompletableFuture<OptionalLong> confirmCatalog();
+
+  /** See {@link NodeGateway#proveCatalog}. It is false after any failure. */
+  CompletableFuture<Boolean> proveCatalog(long metadataVersion);
 
   EncodedEvent encodeEvent(StreamSchema schema, Map<String, @Nullable Object> properties);
 

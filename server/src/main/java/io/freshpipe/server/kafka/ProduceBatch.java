@@ -134,14 +134,19 @@ final class ProduceBatch {
     return getError() != Errors.NONE;
   }
 
-  /**
-   * Returns whether the catalog lacks the batch's stream or one of its properties, or makes a
-   * record invalid. A newer catalog could then fail or accept the whole batch.
-   */
-  boolean dependsOnCatalog() {
-    return !invalidRecords.isEmpty()
-        || getError() == Errors.UNKNOWN_TOPIC_OR_PARTITION
-        || events.stream().anyMatch(EncodedEvent::isProvisional);
+  /** Returns whether a newer catalog could accept the batch's stream or an invalid record. */
+  boolean hasCatalogError() {
+    return !invalidRecords.isEmpty() || getError() == Errors.UNKNOWN_TOPIC_OR_PARTITION;
+  }
+
+  /** Returns whether a newer catalog could store a property, or fail the batch for it. */
+  boolean hasProvisionalEvent() {
+    return events.stream().anyMatch(EncodedEvent::isProvisional);
+  }
+
+  /** See {@link EncodedEvent#withConfirmedCatalog}. */
+  void confirmEvents() {
+    events.replaceAll(EncodedEvent::withConfirmedCatalog);
   }
 
   /** Reverts {@link #failWithRecordErrors}. */

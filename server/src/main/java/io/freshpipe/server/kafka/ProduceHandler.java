@@ -21,6 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -160,9 +161,33 @@ final class ProduceHandler {
       if (pendingSchema != null) {
         return awaitSchema(pendingSchema);
       }
-      return isFirst && batches.stream().anyMatch(ProduceBatch::dependsOnCatalog)
-          ? confirmCatalog(version -> version > catalogVersion ? decodeAgain() : eraseKeys())
-          : eraseKeys();
+      if (isFirst && batches.stream().anyMatch(ProduceBatch::hasCatalogError)) {
+        return refreshCatalog();
+      }
+      if (isFirst && batches.stream().anyMatch(ProduceBatch::hasProvisionalEvent)) {
+        return sequenceGuard.hasKnownPositions(batches) ? proveCatalog() : refreshCatalog();
+      }
+      return eraseKeys();
+    }
+
+    private CompletableFuture<Outcome> refreshCatalog() {
+      return confirmCatalog(version -> version > catalogVersion ? decodeAgain() : eraseKeys());
+    }
+
+    /** One round trip beside that for the epochs saves each leader its own, which takes flushes. */
+    private CompletableFuture<Outcome> proveCatalog() {
+      CompletableFuture<Boolean> proof = backend.proveCatalog(catalogVersion);
+      return loadPositions(
+          () ->
+              proof.thenComposeAsync(
+                  isProven -> {
+                    if (!isProven) {
+                      return refreshCatalog();
+                    }
+                    batches.forEach(ProduceBatch::confirmEvents);
+                    return writeEvents();
+                  },
+                  eventLoop));
     }
 
     /**
@@ -238,7 +263,7 @@ final class ProduceHandler {
               .filter(batch -> !batch.hasFailed() && !batch.getInvalidRecords().isEmpty())
               .toList();
       if (invalidBatches.isEmpty()) {
-        return loadPositions();
+        return loadPositions(this::writeEvents);
       }
       Erasures erasures = Objects.requireNonNull(backend.getMetadata()).catalog().getErasures();
       // A connection runs one search at a time.
@@ -246,14 +271,14 @@ final class ProduceHandler {
       for (ProduceBatch batch : invalidBatches) {
         search = search.thenComposeAsync(_ -> batch.eraseKeys(erasures), eventLoop);
       }
-      return search.thenComposeAsync(_ -> loadPositions(), eventLoop);
+      return search.thenComposeAsync(_ -> loadPositions(this::writeEvents), eventLoop);
     }
 
-    private CompletableFuture<Outcome> loadPositions() {
+    private CompletableFuture<Outcome> loadPositions(Supplier<CompletableFuture<Outcome>> nextStep) {
       return sequenceGuard
           .loadPositions(batches)
           .thenComposeAsync(
-              hasEpochs -> hasEpochs ? writeEvents() : failWithTimeout(NO_SEQUENCE_QUORUM),
+              hasEpochs -> hasEpochs ? nextStep.get() : failWithTimeout(NO_SEQUENCE_QUORUM),
               eventLoop);
     }
 

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.client.routing.SequenceQuorum;
 import io.freshpipe.protocol.message.ProducerSequence;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -103,16 +104,26 @@ final class SequenceGuard {
     if (hasUnidentifiedBatch) {
       gaps.clear();
     }
-    Map<ProducerSequence, Range> firstRanges = new HashMap<>();
-    listRanges(batches).forEach(range -> firstRanges.putIfAbsent(range.sequence(), range));
     CompletableFuture<Boolean> hasEpochs = CompletableFuture.completedFuture(true);
-    for (Range range : firstRanges.values()) {
+    for (Range range : selectFirstRanges(batches)) {
       hasEpochs =
           hasEpochs
               .thenCombine(loadEpoch(range), Boolean::logicalAnd)
               .thenCombine(loadPosition(range), (hasEpoch, _) -> hasEpoch);
     }
     return hasEpochs;
+  }
+
+  /** Returns whether {@link #loadPositions} reads only epochs, so that it may be repeated. */
+  boolean hasKnownPositions(List<ProduceBatch> batches) {
+    return selectFirstRanges(batches).stream()
+        .allMatch(range -> isAdmissible(getStoredPosition(range.sequence()), range));
+  }
+
+  private static Collection<Range> selectFirstRanges(List<ProduceBatch> batches) {
+    Map<ProducerSequence, Range> firstRanges = new HashMap<>();
+    listRanges(batches).forEach(range -> firstRanges.putIfAbsent(range.sequence(), range));
+    return firstRanges.values();
   }
 
   /** Unlike a read, an advance to 0 does not wait for a minority of the nodes. */

@@ -162,6 +162,11 @@ final class FakeGateway implements NodeGateway {
   }
 
   @Override
+  public CompletableFuture<Boolean> proveCatalog(long metadataVersion) {
+    return CompletableFuture.completedFuture(true);
+  }
+
+  @Override
   public int getFeatureLevel() {
     return FeatureLevels.SUPPORTED.max();
   }

@@ -39,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -67,6 +68,7 @@ final class FakeBackend implements KafkaBackend {
           1);
 
   final Set<Integer> unreachableNodeIds = ConcurrentHashMap.newKeySet();
+  final AtomicLong provisionalEventCount = new AtomicLong();
   final AtomicInteger urgentWriteCount = new AtomicInteger();
   final AtomicInteger writeCount = new AtomicInteger();
   final List<BlockedProducer> blockedProducers = new CopyOnWriteArrayList<>();
@@ -84,6 +86,7 @@ final class FakeBackend implements KafkaBackend {
   volatile boolean hasMetadataLeader = true;
   volatile boolean hasRoutingTable = true;
   volatile boolean canConfirmCatalog = true;
+  volatile boolean canProveCatalog = true;
 
   /** The result of a command that the node learns of only by a confirmation. */
   volatile Catalog missedCatalog;
@@ -94,7 +97,7 @@ final class FakeBackend implements KafkaBackend {
   private final Set<ByteBuffer> rejectedRecords = new HashSet<>();
   private final Set<ByteBuffer> rejectedValues = new HashSet<>();
   private final KafkaMetrics metrics = new KafkaMetrics(new PrometheusRegistry());
-  private final IdentityHashMap<EncodedEvent, String> idsByEvent = new IdentityHashMap<>();
+  private final IdentityHashMap<EncodedEvent.KeyRecord, String> idsByRecord = new IdentityHashMap<>();
   private final Set<String> storedIds = new LinkedHashSet<>();
   private volatile ClusterMetadata metadata;
   private LongSupplier wallClockMillis = System::currentTimeMillis;
@@ -154,13 +157,14 @@ final class FakeBackend implements KafkaBackend {
   public synchronized EncodedEvent encodeEvent(
       StreamSchema schema, Map<String, Object> properties) {
     EncodedEvent event = encoder.encode(schema.name(), properties);
-    idsByEvent.put(event, String.valueOf(properties.get("event_id")));
+    event.getRecords().forEach(record -> idsByRecord.put(record, String.valueOf(properties.get("event_id"))));
     return event;
   }
 
   @Override
   public CompletableFuture<List<WriteResult>> writeEvents(
       String producer, List<EncodedEvent> events, boolean rejectsWholeBatch, boolean isUrgent) {
+    provisionalEventCount.addAndGet(events.stream().filter(EncodedEvent::isProvisional).count());
     urgentWriteCount.addAndGet(isUrgent ? 1 : 0);
     int writeNumber = writeCount.incrementAndGet();
     return writeGate.thenApply(
@@ -223,6 +227,12 @@ final class FakeBackend implements KafkaBackend {
   }
 
   @Override
+  public CompletableFuture<Boolean> proveCatalog(long metadataVersion) {
+    return completedFuture(
+        canProveCatalog && canConfirmCatalog && missedCatalog == null && metadata.version() <= metadataVersion);
+  }
+
+  @Override
   public synchronized CompletableFuture<SequenceQuorum.Result> advanceSequence(
       ProducerSequence sequence, int position) {
     int newPosition =
@@ -259,7 +269,7 @@ final class FakeBackend implements KafkaBackend {
     record.reset(bytes, 0, bytes.length);
     record.next();
     if (record.getEntityId() != RejectedFormat.ENTITY_ID) {
-      storedIds.add(idsByEvent.get(event));
+      storedIds.add(idsByRecord.get(event.getRecords().getFirst()));
     } else if (RejectedFormat.isLastChunk(record)) {
       rejectedRecords.add(ByteBuffer.wrap(bytes));
       rejectedValues.add(

@@ -67,6 +67,17 @@ class PipelineChangeTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leadersCheckAnUnknownPropertyUnlessTheNodeProvesItsCatalog(boolean canProveCatalog) {
+    backend.canProveCatalog = canProveCatalog;
+
+    assertThat(writeBatch(createBatch("none", createEvent("a", "\"unknown\":1"))))
+        .isEqualTo(Errors.NONE);
+    assertThat(backend.getStoredIds()).containsExactly("a");
+    assertThat(backend.provisionalEventCount).hasValue(canProveCatalog ? 0 : 1);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, Integer.MAX_VALUE - 10})
   void continuesASequenceWithoutGapsInARecreatedStream(int position) {
     backend.sequences.advanceSequence(STREAM_SEQUENCE, position);
