@@ -33,6 +33,7 @@ final class NodeServices {
   private final BackgroundScheduler scheduler;
   private final @Nullable IdentifiedStore objectStore;
   private final AtomicInteger partitionCount = new AtomicInteger();
+  private final SequenceTable sequences = new SequenceTable();
   private final SplitLinks splitLinks = new SplitLinks();
   private volatile boolean isShuttingDown;
   private volatile IntPredicate isRevokedSinceRestore = _ -> false;
@@ -97,6 +98,10 @@ final class NodeServices {
 
   NodeLimits getLimits() {
     return limits;
+  }
+
+  SequenceTable getSequences() {
+    return sequences;
   }
 
   SplitLinks getSplitLinks() {

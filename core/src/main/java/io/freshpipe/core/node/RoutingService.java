@@ -41,7 +41,8 @@ final class RoutingService {
 
   private record DelayedRequest(GetRouting request, Consumer<Response> reply, long arrivalNanos) {}
 
-  RoutingService(ShardContext context, ControlLink control, ReplicaSet replicaSet, CommitPoller poller) {
+  RoutingService(
+      ShardContext context, ControlLink control, ReplicaSet replicaSet, CommitPoller poller) {
     this.poller = poller;
     this.replicaSet = replicaSet;
     this.context = context;
@@ -108,7 +109,9 @@ final class RoutingService {
   void completeConfirmations(long nowNanos) {
     while (!confirmations.isEmpty()) {
       long arrivalNanos = confirmations.element().arrivalNanos();
-      boolean hasProof = poller.getConfirmedPollNumber() > confirmations.element().lastPollNumber() || hasProofAfter(arrivalNanos);
+      boolean hasProof =
+          poller.getConfirmedPollNumber() > confirmations.element().lastPollNumber()
+              || hasProofAfter(arrivalNanos);
       if (!hasProof && nowNanos - arrivalNanos < PROOF_TIMEOUT_NANOS) {
         return;
       }

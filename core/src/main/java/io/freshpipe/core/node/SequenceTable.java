@@ -8,7 +8,7 @@ import java.util.Map;
 /**
  * A node's copies of Kafka producers' sequence positions, in memory. A producer is evicted whole,
  * so one that still has its registration has lost no position, and starts every other sequence at
- * 0.
+ * 0. Thread-safe.
  */
 public final class SequenceTable {
   private static final int MAX_SEQUENCE_COUNT = 50_000;
@@ -19,7 +19,7 @@ public final class SequenceTable {
   private int sequenceCount;
 
   /** Advances {@code sequence} to {@code position} if that is later, and returns its position. */
-  public int advanceSequence(ProducerSequence sequence, int position) {
+  public synchronized int advanceSequence(ProducerSequence sequence, int position) {
     if (position >= 0) {
       Map<ProducerSequence, Integer> positions =
           positionsByProducer.computeIfAbsent(sequence.producerId(), _ -> new HashMap<>());

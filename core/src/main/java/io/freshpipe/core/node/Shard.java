@@ -70,7 +70,6 @@ public final class Shard {
   private final RoutingService routing;
   private final ObservedOffsetCheck observedOffsets;
   private final SourceGossip sources;
-  private final SequenceTable sequences = new SequenceTable();
   private final PeerNetwork.Receiver receiver = new FrameReceiver();
   private final NodeMonitor monitor;
   private final CyclePacer pacer;
@@ -260,7 +259,10 @@ public final class Shard {
           reply.accept(
               new Response.SequencePosition(
                   advance.requestId(),
-                  sequences.advanceSequence(advance.sequence(), advance.position())));
+                  context
+                      .getServices()
+                      .getSequences()
+                      .advanceSequence(advance.sequence(), advance.position())));
       case Request.Write write ->
           withReplica(
               write,

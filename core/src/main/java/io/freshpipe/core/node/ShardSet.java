@@ -44,7 +44,9 @@ final class ShardSet {
       case Request.Inspect inspect -> getOwner(inspect.partition());
       case Request.ListRejected list -> getOwner(list.partition());
       case Request.Scan scan -> getOwner(scan.partition());
-      case Request.AdvanceSequence _, Request.CheckOffsets _ -> getControlShard();
+      case Request.CheckOffsets _ -> getControlShard();
+      // The only shard with partitions also has the connections, which saves two wake-ups.
+      case Request.AdvanceSequence _ -> shardCount == 1 ? shards.getLast() : getControlShard();
       case Request.GetRouting _, Request.ReadClock _, Request.ReportSource _ ->
           selectShardWithPartitions(request.requestId());
     };

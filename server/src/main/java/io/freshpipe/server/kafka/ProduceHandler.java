@@ -274,7 +274,8 @@ final class ProduceHandler {
       return search.thenComposeAsync(_ -> loadPositions(this::writeEvents), eventLoop);
     }
 
-    private CompletableFuture<Outcome> loadPositions(Supplier<CompletableFuture<Outcome>> nextStep) {
+    private CompletableFuture<Outcome> loadPositions(
+        Supplier<CompletableFuture<Outcome>> nextStep) {
       return sequenceGuard
           .loadPositions(batches)
           .thenComposeAsync(

@@ -97,7 +97,8 @@ final class FakeBackend implements KafkaBackend {
   private final Set<ByteBuffer> rejectedRecords = new HashSet<>();
   private final Set<ByteBuffer> rejectedValues = new HashSet<>();
   private final KafkaMetrics metrics = new KafkaMetrics(new PrometheusRegistry());
-  private final IdentityHashMap<EncodedEvent.KeyRecord, String> idsByRecord = new IdentityHashMap<>();
+  private final IdentityHashMap<EncodedEvent.KeyRecord, String> idsByRecord =
+      new IdentityHashMap<>();
   private final Set<String> storedIds = new LinkedHashSet<>();
   private volatile ClusterMetadata metadata;
   private LongSupplier wallClockMillis = System::currentTimeMillis;
@@ -157,7 +158,9 @@ final class FakeBackend implements KafkaBackend {
   public synchronized EncodedEvent encodeEvent(
       StreamSchema schema, Map<String, Object> properties) {
     EncodedEvent event = encoder.encode(schema.name(), properties);
-    event.getRecords().forEach(record -> idsByRecord.put(record, String.valueOf(properties.get("event_id"))));
+    event
+        .getRecords()
+        .forEach(record -> idsByRecord.put(record, String.valueOf(properties.get("event_id"))));
     return event;
   }
 
@@ -229,7 +232,10 @@ final class FakeBackend implements KafkaBackend {
   @Override
   public CompletableFuture<Boolean> proveCatalog(long metadataVersion) {
     return completedFuture(
-        canProveCatalog && canConfirmCatalog && missedCatalog == null && metadata.version() <= metadataVersion);
+        canProveCatalog
+            && canConfirmCatalog
+            && missedCatalog == null
+            && metadata.version() <= metadataVersion);
   }
 
   @Override
