@@ -4,41 +4,22 @@ import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 
 import io.freshpipe.client.routing.NodeQueues.NodeQueue;
 import io.freshpipe.client.routing.WriteOperation.PendingRecord;
-import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ErrorCode;
-import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.NodeAddress;
-import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
-import io.freshpipe.protocol.message.StoredEvent;
-import io.freshpipe.protocol.message.StreamFingerprint;
-import io.freshpipe.protocol.record.RecordOrigin;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one partition's records in order, one batch at a time. The acknowledgment of any attempt
  * completes a batch; the log removes the other attempts' copies.
  *
- * <p>While a batch is unacknowledged, the writer probes the replicas for the leader. It never waits
- * for a silent node to fail. If only its link to the leader has failed, a follower forwards the
- * batch.
+ * <p>Its {@link RecordQueue} forms the batches, and its {@link LeaderProber} finds their leader.
  *
  * <p>{@link DeferredWriters} send a backlog and other {@link DeferredKeys}, so that they delay no
  * other key.
@@ -46,23 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class PartitionWriter {
   private static final int MAX_UNPROBED_REDIRECTS = 2;
 
-  // A backlog record joins the batch that has an earlier record of its key, up to this many.
-  private static final int MAX_UNPACED_BACKLOG_RECORDS = 32;
-
-  // A leader takes part of a backlog's batch, and each batch is then twice that part.
-  private static final int INITIAL_BACKLOG_BATCH_RECORDS = 64;
-
   private static final long MIN_BACKOFF_NANOS = 10 * MILLISECOND;
   private static final long MAX_BACKOFF_NANOS = 200 * MILLISECOND;
-  // Longer than an election takes to begin, so that a failed leader causes no forwarding.
-  private static final long FORWARDING_DELAY_NANOS = 500 * MILLISECOND;
-  // Lets a new connection over a repaired link open before a follower gets a copy.
-  private static final long RECONNECT_WAIT_NANOS = 5 * MILLISECOND;
-  // Shorter than an election timeout, so that a new leader is found no later.
-  private static final long MAX_ACKNOWLEDGMENT_GAP_NANOS = 200 * MILLISECOND;
-  private static final long MAX_UNPROBED_NANOS = 2000 * MILLISECOND;
-  // Longer than the time between two refusals of a batch that a rekey holds.
-  private static final long REKEY_HOLD_NANOS = 500 * MILLISECOND;
   private static final String NO_RESPONSE = "no response from the leader";
 
   // The queue in which the next attempt waits.
@@ -71,13 +37,10 @@ final class PartitionWriter {
   private final CoreContext context;
   private final WriteRouter router;
   private final WriteRouter.Profile profile;
-  private final int partition;
-  private final Route route;
-  private final Deque<PendingRecord> queuedRecords = new ArrayDeque<>();
-  private final Set<Integer> probedNodes = new HashSet<>();
-  private final Scheduler.Timer probeTimer;
+  private final PartitionRoute route;
+  private final RecordQueue queue;
+  private final LeaderProber prober;
   private final Scheduler.Timer backoffTimer;
-  private final Scheduler.Timer forwardingTimer;
   private final BatchSizer sizer;
   private final DrainRate drainRate = new DrainRate();
   private final DeferredKeys deferredKeys = new DeferredKeys(this::sendDeferredRecord);
@@ -90,139 +53,49 @@ final class PartitionWriter {
   private int leaderId;
   private long backoff;
   private boolean isActive;
-  // Until then, the records of streams that are being rekeyed are deferred.
-  private long rekeyHoldEndsAt = Scheduler.DISTANT_PAST;
-
-  // Halved while the leader refuses batches as invalid, until the invalid record is alone.
-  private int maxBatchRecords;
-  private int maxBacklogRecords;
-  private @Nullable Batch batch;
-  private @Nullable PendingRecord lastUrgentRecord;
+  private @Nullable WriteBatch batch;
   private String lastError = NO_RESPONSE;
-
-  /** What the concurrent writers of a partition have last learned. */
-  static final class Route {
-    private int leaderId;
-    // The follower through which the last batch was acknowledged.
-    private int forwarderId = NodeAddress.NO_NODE;
-    private long acknowledgedAt = Scheduler.DISTANT_PAST;
-
-    Route(int leaderId) {
-      this.leaderId = leaderId;
-    }
-
-    int getLeaderId() {
-      return leaderId;
-    }
-  }
-
-  private static final class Batch {
-    final List<PendingRecord> records;
-    final byte[] bytes;
-    final long formedAt;
-    // That of its records, or else formedAt.
-    final long originTime;
-    // All records are valid in this version's catalog.
-    final long metadataVersion;
-    final boolean dropsFields;
-    final boolean readsNamedVersion;
-    final List<StreamFingerprint> streams;
-    final List<RecordOrigin> origins = new ArrayList<>(0);
-    final List<Long> sendTimes;
-    final NodeIdSet pendingForwarders = new NodeIdSet();
-    final NodeIdSet pendingNodes = new NodeIdSet();
-
-    // That of the last attempt. The ids of earlier attempts are valid wherever it is.
-    HistoryId historyId;
-    // The relay of the first attempt, until it has passed on the leader's response.
-    int pendingRelayId = NodeAddress.NO_NODE;
-    int abandonedPrefixLength;
-    int attemptCount;
-    int failureCount;
-    // The attempts that are unanswered, or that failed in a way that allows a commit.
-    int ambiguousAttemptCount;
-    // The last term in which each node named a leader. A restore lowers terms.
-    final Map<Integer, Long> termsByNode = new HashMap<>();
-
-    /** Gives this batch's id to the next batches of the records that it may have added. */
-    void recordOrigin() {
-      Set<ByteBuffer> earlierRecords = new HashSet<>();
-      for (PendingRecord record : records) {
-        if (earlierRecords.add(ByteBuffer.wrap(record.getBytes()))) {
-          record.originTime = originTime;
-        }
-      }
-    }
-
-    /** A leader recognizes the copies that a batch with this id has added. */
-    int computeId() {
-      return 1 + Math.floorMod(originTime, Integer.MAX_VALUE);
-    }
-
-    Batch(
-        List<PendingRecord> records,
-        byte[] bytes,
-        long formedAt,
-        long originTime,
-        RoutingTable table) {
-      this.records = records;
-      this.bytes = bytes;
-      this.formedAt = formedAt;
-      this.originTime = originTime == Scheduler.DISTANT_PAST ? formedAt : originTime;
-      metadataVersion = table.metadataVersion();
-      historyId = table.history().getCurrentId();
-      boolean hasProvisionalRecord = false;
-      boolean hasSendTime = false;
-      boolean hasNamedVersion = false;
-      streams = new ArrayList<>(2);
-      for (PendingRecord record : records) {
-        hasProvisionalRecord |= record.isProvisional();
-        hasSendTime |= record.getSendTime() != 0;
-        hasNamedVersion |= record.readsNamedVersion();
-        StreamFingerprint fingerprint = record.getEvent().getFingerprint();
-        if (!streams.contains(fingerprint)) {
-          streams.add(fingerprint);
-        }
-        RecordOrigin origin = record.getCopyOrigin();
-        if (origin != null) {
-          origins.add(origin);
-        }
-      }
-      dropsFields = hasProvisionalRecord;
-      readsNamedVersion = hasNamedVersion;
-      sendTimes =
-          hasSendTime ? records.stream().map(PendingRecord::getSendTime).toList() : List.of();
-    }
-  }
 
   PartitionWriter(
       CoreContext context,
       WriteRouter router,
       WriteRouter.Profile profile,
-      int partition,
-      Route route,
+      PartitionRoute route,
       @Nullable PartitionWriter mainWriter) {
     this.route = route;
     this.mainWriter = mainWriter;
     this.context = context;
     this.router = router;
     this.profile = profile;
-    this.partition = partition;
+    queue = new RecordQueue(context, route.partition, deferredKeys, mainWriter != null);
     sizer = new BatchSizer(profile.minBatchBytes(), profile.maxBatchBytes());
     leaderId = route.leaderId;
-    probeTimer = context.scheduler().createTimer(this::probeUnlessLeaderIsBusy);
+    prober = new LeaderProber(context, router, profile, route, this);
     backoffTimer = context.scheduler().createTimer(this::endBackoff);
-    forwardingTimer = context.scheduler().createTimer(this::reuseForwarder);
     releaseTimer = context.scheduler().createTimer(this::releaseHeldRecords);
     deferredWriters =
         new DeferredWriters(
-            context.scheduler(),
-            () -> new PartitionWriter(context, router, profile, partition, route, this));
-    resetBatchLimit();
+            context.scheduler(), () -> new PartitionWriter(context, router, profile, route, this));
   }
 
-  Route getRoute() {
+  PartitionRoute getRoute() {
     return route;
+  }
+
+  int getLeaderId() {
+    return leaderId;
+  }
+
+  Endpoint getLeaderEndpoint() {
+    return context.pool().getEndpoint(leaderId, profile.isBackfill());
+  }
+
+  long getWaitingSince() {
+    return waitingSince;
+  }
+
+  @Nullable WriteBatch findBatch() {
+    return batch;
   }
 
   /** Returns {@link Scheduler#DISTANT_PAST} if the writer has no batch. */
@@ -239,13 +112,12 @@ final class PartitionWriter {
    * load. More writers would only add to an overload, or to the probes of an outage.
    */
   boolean awaitsSharedBatch() {
-    if (batch == null
-        || backoff > 0
-        || context.pool().getEndpoint(leaderId, profile.isBackfill()).hasFailed()) {
+    if (batch == null || backoff > 0 || getLeaderEndpoint().hasFailed()) {
       return false;
     }
     Object producer = batch.records.get(0).getProducer();
-    return Stream.concat(batch.records.stream(), queuedRecords.stream())
+    return queue
+        .streamRecords(batch)
         .anyMatch(record -> !Objects.equals(record.getProducer(), producer));
   }
 
@@ -270,24 +142,15 @@ final class PartitionWriter {
   }
 
   long estimateQueueDelayNanos() {
-    return drainRate.estimateDelayNanos(queuedRecords.size());
+    return drainRate.estimateDelayNanos(queue.getSize());
   }
 
   void addRecord(PendingRecord record) {
-    queuedRecords.add(record);
-    lastUrgentRecord = record.isUrgent() ? record : lastUrgentRecord;
+    queue.addRecord(record);
     activateWriter();
     if (record.isUrgent() && nodeQueue != null) {
       nodeQueue.requestUrgentFrame();
     }
-  }
-
-  /** Returns whether an urgent record waits for the current or the next batch. */
-  private boolean hasUrgentRecord() {
-    if (lastUrgentRecord != null && lastUrgentRecord.isSettled()) {
-      lastUrgentRecord = null;
-    }
-    return lastUrgentRecord != null;
   }
 
   /** Moves all records to {@code records}. The answer to the batch in flight is then ignored. */
@@ -297,8 +160,7 @@ final class PartitionWriter {
     if (batch != null) {
       requeueRecords(batch);
     }
-    records.addAll(queuedRecords);
-    queuedRecords.clear();
+    queue.drainRecords(records);
     startNextBatch();
   }
 
@@ -324,7 +186,7 @@ final class PartitionWriter {
   void failStalledRecord(PendingRecord record) {
     record.fail(
         "the event was not sent to partition "
-            + partition
+            + route.partition
             + ", which is stalled while half of the client's write buffer is in use: "
             + lastError,
         false);
@@ -344,8 +206,8 @@ final class PartitionWriter {
     deferredWriters
         .listWriters()
         .forEach(writer -> writer.evictStalledRecords(stallStart, needsSpace));
-    while (isStalledSince(stallStart) && !queuedRecords.isEmpty() && needsSpace.getAsBoolean()) {
-      PendingRecord record = queuedRecords.removeLast();
+    while (isStalledSince(stallStart) && !queue.isEmpty() && needsSpace.getAsBoolean()) {
+      PendingRecord record = queue.removeNewestRecord();
       if (!record.isAbandoned()) {
         failStalledRecord(record);
       }
@@ -358,18 +220,15 @@ final class PartitionWriter {
       deferredWriter.dropAbandonedRecords();
       releaseTimer.scheduleAfter(0);
     }
-    dropAbandonedHead();
+    queue.dropAbandonedHead();
     if (batch == null) {
-      if (queuedRecords.isEmpty()) {
+      if (queue.isEmpty()) {
         abandonBatch();
       }
       return;
     }
-    while (batch.records.get(batch.abandonedPrefixLength).isAbandoned()) {
-      if (++batch.abandonedPrefixLength == batch.records.size()) {
-        abandonBatch();
-        return;
-      }
+    if (batch.checkAbandoned()) {
+      abandonBatch();
     }
   }
 
@@ -378,20 +237,22 @@ final class PartitionWriter {
    */
   private void abandonBatch() {
     if (isActive && !context.scheduler().isClosed()) {
-      probeReplicas();
+      prober.probeReplicas();
     }
     leaderId = route.leaderId;
     startNextBatch();
   }
 
   /** Returns the batch, which it first forms if there is none, or null if that has no record. */
-  private @Nullable Batch prepareBatch() {
+  @Nullable WriteBatch prepareBatch() {
     RoutingTable table = context.routing().getTable();
     if (batch != null && !table.history().isValid(batch.historyId)) {
       requeueRecords(batch);
     }
     if (batch == null) {
-      batch = formBatch(table);
+      batch =
+          queue.formBatch(
+              table, sizer.computeTargetBytes(router.computeRelativeLoad(queue.getSize())));
     }
     batch.historyId = table.history().getCurrentId();
     if (batch.records.isEmpty()) {
@@ -401,10 +262,10 @@ final class PartitionWriter {
   }
 
   /** Sends the batch, and returns its size. */
-  int sendBatch(NodeQueue queue) {
-    int nodeId = queue.getNodeId();
+  int sendBatch(NodeQueue hop) {
+    int nodeId = hop.getNodeId();
     int targetId = leaderId;
-    Batch sentBatch = prepareBatch();
+    WriteBatch sentBatch = prepareBatch();
     if (sentBatch == null) {
       return 0;
     }
@@ -429,12 +290,12 @@ final class PartitionWriter {
               && failure.code() == ErrorCode.UNAVAILABLE)) {
             sentBatch.pendingRelayId = NodeAddress.NO_NODE;
           }
-          queue.releaseBytes(sentBatch.bytes.length);
+          hop.releaseBytes(sentBatch.bytes.length);
           if (response instanceof Response.Written written) {
-            queue.recordAppendRound(sentAt, written.appendRound());
+            hop.recordAppendRound(sentAt, written.appendRound());
             route.forwarderId = NodeAddress.NO_NODE;
             if (isDirect) {
-              queue.acknowledgedAt = context.scheduler().getNow();
+              hop.acknowledgedAt = context.scheduler().getNow();
             }
           }
           onResponse(sentBatch, targetId, response);
@@ -442,220 +303,61 @@ final class PartitionWriter {
     return sentBatch.bytes.length;
   }
 
-  /**
-   * Sends the batch through {@code followerId} if its leader is unreachable. A leader that is only
-   * slow gets no second copy. There may be no batch yet, if the attempts that wait for the
-   * connection fill the leader's queue.
-   */
-  private void forwardIfUnreachable(int followerId, long probedAt) {
-    long now = context.scheduler().getNow();
-    int targetId = leaderId;
-    Endpoint leader = context.pool().getEndpoint(targetId, profile.isBackfill());
-    long unreachableNanos = leader.measureUnreachableNanos(probedAt);
-    NodeIdSet pendingForwarders = batch == null ? new NodeIdSet() : batch.pendingForwarders;
-    // A follower may not reach the leader either, so the next one gets a copy after another delay.
-    int delayCount = pendingForwarders.size() + (route.forwarderId == NodeAddress.NO_NODE ? 1 : 0);
-    boolean isDue =
-        now - waitingSince >= delayCount * FORWARDING_DELAY_NANOS
-            || (pendingForwarders.isEmpty() && unreachableNanos >= FORWARDING_DELAY_NANOS);
-    if (followerId == targetId
-        || pendingForwarders.contains(followerId)
-        || !isDue
-        || unreachableNanos < 0) {
-      return;
-    }
-    Batch sentBatch = prepareBatch();
-    if (sentBatch == null) {
-      return;
-    }
-    sentBatch.pendingForwarders.add(followerId);
-    sendAttempt(
-        sentBatch,
-        followerId,
-        targetId,
-        response -> {
-          sentBatch.pendingForwarders.remove(followerId);
-          if (response instanceof Response.Written && sentBatch.equals(batch)) {
-            route.forwarderId = followerId;
-          }
-          onResponse(sentBatch, targetId, response);
-          if (response instanceof Response.Written
-              && leader.isConnected()
-              && leader.measureUnreachableNanos(now) >= 0) {
-            leader.disconnect("the node answers only through node " + followerId);
-          }
-        });
-  }
-
-  private void reuseForwarder() {
-    if (isActive && context.routing().getReplicas(partition).contains(route.forwarderId)) {
-      forwardIfUnreachable(route.forwarderId, Scheduler.DISTANT_PAST);
-    }
-  }
-
-  private void sendAttempt(Batch sentBatch, int nodeId, int targetId, Consumer<Response> handler) {
+  void sendAttempt(WriteBatch sentBatch, int nodeId, int targetId, Consumer<Response> handler) {
     if (sentBatch.attemptCount++ > 0) {
       context.counters().resentWriteCount.increment();
     }
     sentBatch.ambiguousAttemptCount++;
-    int minBacklogCount = computeMinBacklogCount(sentBatch.records);
+    int minBacklogCount = queue.computeMinBacklogCount(sentBatch.records);
     context
         .pool()
         .getEndpoint(nodeId, profile.isBackfill())
         .send(
             id ->
-                new Request.Write(
+                sentBatch.createRequest(
                     id,
-                    partition,
-                    sentBatch.metadataVersion,
-                    sentBatch.historyId,
-                    profile.isBackfill(),
-                    sentBatch.bytes,
-                    sentBatch.dropsFields,
-                    mainWriter == null && !profile.isBackfill(),
-                    sentBatch.streams,
+                    profile,
                     targetId,
-                    sentBatch.computeId(),
-                    profile.isDecision(),
+                    mainWriter != null,
                     minBacklogCount,
-                    sentBatch.origins,
-                    sentBatch.sendTimes,
-                    hasUrgentRecord(),
-                    profile.isDecision() && !sentBatch.readsNamedVersion),
+                    queue.hasUrgentRecord()),
             handler);
   }
 
-  /**
-   * Returns how many records of a backlog each turn must take, so that all are sent by their pacing
-   * deadlines; or 0 if {@code records} are no backlog, or cannot wait.
-   */
-  private int computeMinBacklogCount(List<PendingRecord> records) {
-    if (mainWriter == null || !records.get(0).isBacklog) {
-      return 0;
-    }
-    long count =
-        queuedRecords.isEmpty()
-            ? 0
-            : computeTurnCount(queuedRecords.getLast(), records.size() + queuedRecords.size());
-    for (int i = 0; i < records.size(); i++) {
-      count = Math.max(count, computeTurnCount(records.get(i), i + 1));
-    }
-    return count > records.size() ? 0 : (int) count;
-  }
-
-  private long computeTurnCount(PendingRecord lastRecord, int recordCount) {
-    long remainingNanos = lastRecord.getPacingDeadline() - context.scheduler().getNow();
-    return 1 + recordCount * Request.Write.MAX_BACKLOG_WAIT_NANOS / Math.max(1, remainingNanos);
-  }
-
-  private Batch formBatch(RoutingTable table) {
-    List<PendingRecord> records = new ArrayList<>();
-    int byteCount = 0;
-    long originTime = Scheduler.DISTANT_PAST;
-    int targetBytes = sizer.computeTargetBytes(router.computeRelativeLoad(queuedRecords.size()));
-    boolean isPaced =
-        mainWriter != null && !queuedRecords.isEmpty() && queuedRecords.element().isBacklog;
-    int maxRecordCount = isPaced ? Math.min(maxBatchRecords, maxBacklogRecords) : maxBatchRecords;
-    int unpacedCount = 0;
-    DeferredKeys.BatchKeys batchKeys = new DeferredKeys.BatchKeys(records);
-    boolean hasRekeyHold = context.scheduler().getNow() < rekeyHoldEndsAt;
-    while (!queuedRecords.isEmpty()
-        && byteCount < targetBytes
-        && records.size() < maxRecordCount
-        && unpacedCount < MAX_UNPACED_BACKLOG_RECORDS) {
-      long nextOriginTime = queuedRecords.element().originTime;
-      if (originTime == Scheduler.DISTANT_PAST) {
-        originTime = nextOriginTime;
-      } else if (nextOriginTime != Scheduler.DISTANT_PAST && nextOriginTime != originTime) {
-        break;
-      }
-      PendingRecord record = queuedRecords.remove();
-      if (record.isAbandoned() || deferredKeys.tryTakeRecord(record)) {
-        continue;
-      }
-      boolean isUnpaced = mainWriter == null && record.isBacklog;
-      boolean isHeld = hasRekeyHold && isRekeying(record);
-      if ((isUnpaced || isHeld) && !batchKeys.containsKeyOf(record)) {
-        deferredKeys.deferRecord(record);
-      } else if (isHeld) {
-        // It must not overtake its key's record in this batch.
-        queuedRecords.addFirst(record);
-        break;
-      } else if (record.prepareAttempt(table)) {
-        unpacedCount += isUnpaced ? 1 : 0;
-        records.add(record);
-        byteCount += record.getBytes().length;
-      }
-    }
-    ByteBuffer bytes = ByteBuffer.allocate(byteCount);
-    records.forEach(record -> bytes.put(record.getBytes()));
-    return new Batch(records, bytes.array(), context.scheduler().getNow(), originTime, table);
-  }
-
-  /** Keeps the queue's head awaited, so that a batch is never empty. */
-  private void dropAbandonedHead() {
-    while (!queuedRecords.isEmpty() && queuedRecords.element().isAbandoned()) {
-      queuedRecords.remove();
-    }
-  }
-
   private void startNextBatch() {
-    dropAbandonedHead();
+    queue.dropAbandonedHead();
     batch = null;
     backoff = 0;
-    probeTimer.cancel();
+    prober.cancelProbe();
     backoffTimer.cancel();
     if (mainWriter != null) {
       mainWriter.releaseTimer.scheduleAfter(0);
     }
-    isActive = !queuedRecords.isEmpty();
+    isActive = !queue.isEmpty();
     if (isActive) {
       queueFor(leaderId);
-      probeIfLeaderIsSilent();
+      prober.probeIfLeaderIsSilent();
     } else {
-      resetBatchLimit();
+      queue.resetState();
       nodeQueue = null;
-      lastUrgentRecord = null;
     }
   }
 
-  /**
-   * A batch with a short timeout must find a new leader or a forwarder before the next interval.
-   */
-  private void probeIfLeaderIsSilent() {
-    Endpoint leader = context.pool().getEndpoint(leaderId, profile.isBackfill());
-    if (route.forwarderId == NodeAddress.NO_NODE
-        && leader.assessPenalty(context.scheduler().getNow()) > 0) {
-      probeTimer.scheduleAfter(0);
-    }
-  }
-
-  private void resetBatchLimit() {
-    maxBatchRecords = Integer.MAX_VALUE;
-    maxBacklogRecords = INITIAL_BACKLOG_BATCH_RECORDS;
-  }
-
-  private void queueFor(int nodeId) {
+  void queueFor(int nodeId) {
     setLeader(nodeId);
     backoffTimer.cancel();
     long pacingDelayNanos = 0;
     if (batch == null || !batch.pendingNodes.contains(nodeId)) {
       // A resend bypasses the relay, which may be what has failed.
       int hopId = batch == null ? router.selectFirstHop(nodeId) : nodeId;
-      NodeQueue queue = router.getNodeQueues().getQueue(hopId);
-      queue.addWriter(this);
-      if (hasUrgentRecord()) {
-        queue.requestUrgentFrame();
+      NodeQueue hop = router.getNodeQueues().getQueue(hopId);
+      hop.addWriter(this);
+      if (queue.hasUrgentRecord()) {
+        hop.requestUrgentFrame();
       }
-      pacingDelayNanos = queue.computePacingDelayNanos();
+      pacingDelayNanos = hop.computePacingDelayNanos();
     }
-    if (route.forwarderId != NodeAddress.NO_NODE) {
-      Endpoint leader = context.pool().getEndpoint(nodeId, profile.isBackfill());
-      forwardingTimer.scheduleAfter(
-          Math.max(0, RECONNECT_WAIT_NANOS - leader.getUnansweredNanos()));
-    }
-    scheduleProbe(
-        (router.usesRelays() ? 5 : 2) + (int) (pacingDelayNanos / profile.probeInterval()));
+    prober.watchAttempt(pacingDelayNanos);
   }
 
   private void setLeader(int nodeId) {
@@ -666,14 +368,7 @@ final class PartitionWriter {
     }
   }
 
-  /** Aligns probes to multiples of the interval, so that all partitions' probes share frames. */
-  private void scheduleProbe(int intervalCount) {
-    long interval = profile.probeInterval();
-    probeTimer.scheduleNoLaterThan(
-        (context.scheduler().getNow() / interval + intervalCount) * interval);
-  }
-
-  private void onResponse(Batch sentBatch, int nodeId, Response response) {
+  void onResponse(WriteBatch sentBatch, int nodeId, Response response) {
     if (!sentBatch.equals(batch)) {
       return;
     }
@@ -689,10 +384,9 @@ final class PartitionWriter {
     }
   }
 
-  private void acknowledgeBatch(Batch sentBatch, Response.Written written) {
+  private void acknowledgeBatch(WriteBatch sentBatch, Response.Written written) {
     lastError = NO_RESPONSE;
-    maxBatchRecords = (int) Math.min(Integer.MAX_VALUE, 2L * maxBatchRecords);
-    maxBacklogRecords = Math.max(maxBacklogRecords, 2 * sentBatch.records.size());
+    queue.recordAcknowledgedBatch(sentBatch.records.size());
     sizer.recordAcknowledgment(
         sentBatch.bytes.length, context.scheduler().getNow() - sentBatch.formedAt);
     if (profile.isBackfill()) {
@@ -706,33 +400,10 @@ final class PartitionWriter {
     waitingSince = context.scheduler().getNow();
     route.acknowledgedAt = waitingSince;
     drainRate.recordAcknowledgment(sentBatch.records.size(), waitingSince);
-    long offset = written.computePreviousOffset(sentBatch.records.size());
-    List<RecordOutcome> outcomes =
-        RecordOutcome.classifyRecords(
-            sentBatch.records,
-            written,
-            sentBatch.ambiguousAttemptCount > 1,
-            (context.scheduler().getNow() - sentBatch.originTime) / MILLISECOND + 1);
-    Iterator<Response.Duplicate> duplicates = written.duplicateDetails().iterator();
-    for (int i = 0; i < sentBatch.records.size(); i++) {
-      PendingRecord record = sentBatch.records.get(i);
-      if (written.isAppended(i)) {
-        offset++;
-        record.acknowledge(
-            offset, offset, written.logAppendTime(), outcomes.get(i), sentBatch.historyId);
-      } else if (!written.deferred().get(i)) {
-        StoredEvent event = duplicates.hasNext() ? duplicates.next().event() : StoredEvent.UNKNOWN;
-        record.acknowledge(
-            written.lastOffset(),
-            event.isKnown() ? event.offset() : written.lastOffset(),
-            event.logAppendTime(),
-            outcomes.get(i),
-            sentBatch.historyId);
-      }
-    }
+    sentBatch.acknowledgeRecords(written, waitingSince);
   }
 
-  private void deferRecords(Batch sentBatch, BitSet indexes) {
+  private void deferRecords(WriteBatch sentBatch, BitSet indexes) {
     List<PendingRecord> records = indexes.stream().mapToObj(sentBatch.records::get).toList();
     if (sentBatch.ambiguousAttemptCount > 1) {
       sentBatch.recordOrigin();
@@ -741,8 +412,8 @@ final class PartitionWriter {
     if (mainWriter == null) {
       records.forEach(deferredKeys::deferRecord);
     } else {
-      prependRecords(records);
-      maxBacklogRecords = Math.max(INITIAL_BACKLOG_BATCH_RECORDS, 2 * indexes.nextSetBit(0));
+      queue.prependRecords(records);
+      queue.recordPartialBatch(indexes.nextSetBit(0));
     }
   }
 
@@ -754,28 +425,22 @@ final class PartitionWriter {
     List<PendingRecord> records =
         deferredKeys.releaseRecords(context.routing().getClusterTimeMillis());
     if (!records.isEmpty()) {
-      prependRecords(records);
+      queue.prependRecords(records);
       activateWriter();
     }
   }
 
-  private void prependRecords(List<PendingRecord> records) {
-    for (int i = records.size() - 1; i >= 0; i--) {
-      queuedRecords.addFirst(records.get(i));
-    }
-  }
-
-  private void onFailure(Batch sentBatch, int nodeId, Response.Failure failure) {
+  private void onFailure(WriteBatch sentBatch, int nodeId, Response.Failure failure) {
     switch (failure.code()) {
       case INVALID_REQUEST, FORBIDDEN -> {
         boolean isNeverApplied = --sentBatch.ambiguousAttemptCount == 0;
         if (failure.code() == ErrorCode.INVALID_REQUEST && sentBatch.records.size() > 1) {
-          maxBatchRecords = (sentBatch.records.size() + 1) / 2;
+          queue.recordInvalidBatch(sentBatch.records.size());
           requeueRecords(sentBatch);
           startNextBatch();
           return;
         }
-        String error = "partition " + partition + " refused the write: " + lastError;
+        String error = "partition " + route.partition + " refused the write: " + lastError;
         startNextBatch();
         sentBatch.records.forEach(record -> record.fail(error, isNeverApplied));
       }
@@ -817,7 +482,7 @@ final class PartitionWriter {
           if (failure.leaderId() != nodeId && context.pool().hasNode(failure.leaderId())) {
             queueFor(failure.leaderId());
           } else {
-            probeTimer.scheduleAfter(0);
+            prober.scheduleProbeAfter(0);
           }
         }
       }
@@ -828,35 +493,23 @@ final class PartitionWriter {
    * A leader refuses a whole batch while a rekey holds one of its streams. That stream's records
    * are then sent apart from the other streams', for as long as the refusals last.
    */
-  private void deferRekeyingStreams(Batch refusedBatch) {
-    long now = context.scheduler().getNow();
-    if (refusedBatch.records.stream().noneMatch(this::isRekeying)) {
+  private void deferRekeyingStreams(WriteBatch refusedBatch) {
+    if (refusedBatch.records.stream().noneMatch(queue::isRekeying)) {
       return;
     }
     if (mainWriter != null) {
-      if (now < mainWriter.rekeyHoldEndsAt) {
-        mainWriter.rekeyHoldEndsAt = now + REKEY_HOLD_NANOS;
+      if (mainWriter.queue.hasRekeyHold()) {
+        mainWriter.queue.extendRekeyHold();
       }
-    } else if (!Stream.concat(refusedBatch.records.stream(), queuedRecords.stream())
-        .allMatch(this::isRekeying)) {
-      rekeyHoldEndsAt = now + REKEY_HOLD_NANOS;
+    } else if (!queue.streamRecords(refusedBatch).allMatch(queue::isRekeying)) {
+      queue.extendRekeyHold();
       requeueRecords(refusedBatch);
       startNextBatch();
     }
   }
 
-  private boolean isRekeying(PendingRecord record) {
-    StreamSchema stream =
-        context
-            .routing()
-            .getTable()
-            .catalog()
-            .findStream(record.getEvent().getFingerprint().streamId());
-    return stream != null && stream.countWrittenKeys() < stream.keys().size();
-  }
-
   private void startBackoff() {
-    probeTimer.cancel();
+    prober.cancelProbe();
     backoff = Math.min(MAX_BACKOFF_NANOS, Math.max(MIN_BACKOFF_NANOS, backoff * 2));
     backoffTimer.scheduleAfter(backoff);
   }
@@ -866,87 +519,17 @@ final class PartitionWriter {
   }
 
   /** Returns the records of a refused batch to the queue. */
-  private void dissolveBatch(Batch refusedBatch) {
+  private void dissolveBatch(WriteBatch refusedBatch) {
     requeueRecords(refusedBatch);
     dropAbandonedRecords();
   }
 
-  private void requeueRecords(Batch refusedBatch) {
+  private void requeueRecords(WriteBatch refusedBatch) {
     if (refusedBatch.ambiguousAttemptCount > 0) {
       refusedBatch.recordOrigin();
       refusedBatch.records.forEach(PendingRecord::recordAmbiguousAttempt);
     }
-    prependRecords(refusedBatch.records);
+    queue.prependRecords(refusedBatch.records);
     batch = null;
-  }
-
-  /**
-   * A leader that commits other writes would refuse this one if it had lost the partition. Probes
-   * for each of its slow partitions would only add to an overload.
-   */
-  private void probeUnlessLeaderIsBusy() {
-    long now = context.scheduler().getNow();
-    NodeQueue leaderQueue = router.getNodeQueues().getQueue(leaderId);
-    boolean awaitsLeader =
-        batch == null ? leaderQueue.equals(nodeQueue) : batch.pendingNodes.contains(leaderId);
-    if (awaitsLeader
-        && leaderQueue.acknowledgedAt > now - MAX_ACKNOWLEDGMENT_GAP_NANOS
-        && now - waitingSince < MAX_UNPROBED_NANOS) {
-      scheduleProbe(1);
-    } else {
-      probeReplicas();
-    }
-  }
-
-  private void probeReplicas() {
-    Batch probedBatch = batch;
-    long probedAt = context.scheduler().getNow();
-    if (probedBatch != null && probedBatch.pendingRelayId != NodeAddress.NO_NODE) {
-      router.recordRelayFailure(probedBatch.pendingRelayId, leaderId);
-      probedBatch.pendingRelayId = NodeAddress.NO_NODE;
-    }
-    for (int nodeId : context.routing().getReplicas(partition)) {
-      boolean awaitsWrite =
-          probedBatch == null ? nodeId == leaderId : probedBatch.pendingNodes.contains(nodeId);
-      if (!awaitsWrite && probedNodes.add(nodeId)) {
-        context
-            .pool()
-            .getEndpoint(nodeId)
-            .send(
-                id -> new Request.Inspect(id, partition),
-                response -> onProbeResponse(probedBatch, probedAt, nodeId, response));
-      }
-    }
-    scheduleProbe(1);
-  }
-
-  private void onProbeResponse(
-      @Nullable Batch probedBatch, long probedAt, int nodeId, Response response) {
-    probedNodes.remove(nodeId);
-    if (probedBatch != null) {
-      probedBatch.termsByNode.remove(nodeId);
-    }
-    if (response instanceof Response.Failure failure) {
-      context.routing().observeVersion(nodeId, failure.metadataVersion());
-    } else if (response instanceof Response.ReplicaStatus status
-        && (probedBatch == null
-            ? !isActive
-            : probedBatch.abandonedPrefixLength == probedBatch.records.size())
-        && context.pool().hasNode(status.leaderId())) {
-      route.leaderId = status.leaderId();
-    } else if (response instanceof Response.ReplicaStatus status
-        && isActive
-        && (probedBatch == null || probedBatch.equals(batch))
-        // An isolated candidate's term can exceed the working leader's.
-        && context.pool().hasNode(status.leaderId())) {
-      if (batch != null) {
-        batch.termsByNode.put(nodeId, status.term());
-        if (status.term() < Collections.max(batch.termsByNode.values())) {
-          return;
-        }
-      }
-      queueFor(status.leaderId());
-      forwardIfUnreachable(nodeId, probedAt);
-    }
   }
 }

@@ -246,7 +246,7 @@ final class WriteRouter {
     List<PartitionWriter> writers = writersByPartition.get(partition);
     return writers == null
         ? context.routing().getReplicas(partition).get(0)
-        : writers.get(0).getRoute().getLeaderId();
+        : writers.get(0).getRoute().leaderId;
   }
 
   private static int countRecords(List<EncodedEvent> events) {
@@ -505,11 +505,11 @@ final class WriteRouter {
             || writers.size() == MAX_DECISION_WRITERS_PER_PARTITION)) {
       return oldestWriter;
     }
-    PartitionWriter.Route route =
+    PartitionRoute route =
         oldestWriter == null
-            ? new PartitionWriter.Route(context.routing().getReplicas(partition).get(0))
+            ? new PartitionRoute(partition, context.routing().getReplicas(partition).get(0))
             : oldestWriter.getRoute();
-    writers.add(new PartitionWriter(context, this, profile, partition, route, null));
+    writers.add(new PartitionWriter(context, this, profile, route, null));
     return writers.get(writers.size() - 1);
   }
 }

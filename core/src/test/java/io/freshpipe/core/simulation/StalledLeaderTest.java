@@ -9,10 +9,13 @@ import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Decisions with {@code write} and a short timeout, while nodes stall. */
 class StalledLeaderTest {
@@ -56,12 +59,18 @@ class StalledLeaderTest {
     checkAcknowledgedEvents(decisions);
   }
 
-  @Test
-  void sessionFallbackNeedsNoQuorum() {
-    cluster.options = StallingCluster.OPTIONS.withFallback(Consistency.SESSION);
-    for (int i = 0; i < 12; i++) {
-      cluster.scheduleStall(1 + i % 6, (50 + i * 300L) * MILLISECOND, 100 * MILLISECOND);
-      cluster.scheduleStall(1 + (i + 1) % 6, (70 + i * 300L) * MILLISECOND, 100 * MILLISECOND);
+  @ParameterizedTest
+  @ValueSource(longs = {90, 160})
+  void sessionFallbackNeedsNoQuorum(long timeoutMillis) {
+    cluster.options =
+        cluster
+            .options
+            .withTimeout(Duration.ofMillis(timeoutMillis))
+            .withFallback(Consistency.SESSION);
+    long stallNanos = (timeoutMillis + 10) * MILLISECOND;
+    for (int i = 0; i < 10; i++) {
+      cluster.scheduleStall(1 + i % 6, (50 + i * 400L) * MILLISECOND, stallNanos);
+      cluster.scheduleStall(1 + (i + 1) % 6, (70 + i * 400L) * MILLISECOND, stallNanos);
     }
 
     List<DecisionContext> decisions = cluster.runDecisions(2000, 4 * SECOND);
