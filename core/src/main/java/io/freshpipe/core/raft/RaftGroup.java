@@ -1,7 +1,5 @@
 package io.freshpipe.core.raft;
 
-import io.freshpipe.core.freshness.ProofTracker;
-import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.raft.RaftMessage.Append;
 import io.freshpipe.core.raft.RaftMessage.AppendReply;
 import io.freshpipe.core.raft.RaftMessage.InstallSnapshot;
@@ -10,28 +8,21 @@ import io.freshpipe.core.raft.RaftMessage.ReportRequest;
 import io.freshpipe.core.raft.RaftMessage.TimeoutNow;
 import io.freshpipe.core.raft.RaftMessage.VoteReply;
 import io.freshpipe.core.raft.RaftMessage.VoteRequest;
-import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One replica of a Raft group, with pre-vote, check-quorum, leadership transfer, the {@link
- * RestartRecovery} and the log's watermark proof. The event loop owns it.
- *
- * <p>A replica has at most one role: a {@link FollowerState} when it knows the term's leader, a
- * campaign in its {@link Election}, or a {@link Leadership}. Every change of role passes through
- * {@link #clearRole}.
+ * RestartRecovery} and the log's watermark proof. The event loop owns it. {@link RaftRoles} has its
+ * role, and {@link CommitTracker} its commits.
  *
  * <p>Appends and their replies are created only in {@link #flush}, after the echo that their frame
  * carries was received. The watermark proof depends on that order.
  */
 public final class RaftGroup {
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(RaftGroup.class);
   private static final long MILLISECOND = 1_000_000;
 
   /** The longest interval between the ticks of a group that {@link #isQuiescent}. */
@@ -40,34 +31,21 @@ public final class RaftGroup {
   /** The same for a group that is {@linkplain #setIdle idle}. */
   public static final long IDLE_TICK_NANOS = 4000 * MILLISECOND;
 
-  private static final long LEADER_LEASE_NANOS = 250 * MILLISECOND;
-  private static final long CHECK_QUORUM_NANOS = 500 * MILLISECOND;
-  private static final int INELIGIBLE_RANK_PENALTY = 2;
-
   private final RaftHost host;
   private final GroupStorage storage;
   private final RaftLog log;
   private final RaftListener listener;
   private final int nodeId;
-  private final ProofTracker proofs = new ProofTracker();
   private final RestartRecovery recovery;
+  private final RaftRoles roles;
+  private final CommitTracker commits;
   private final Election election;
-  private final LeadershipTransfer transfer;
-  private final PairOverride pairOverride;
-  private final IncarnationCheck incarnationCheck;
   private final LeaderPlanner planner;
-  private final CutLinkCheck cutLinks;
+  private final PairOverride pairOverride;
   private List<Integer> hostPeerIds = List.of();
-  private @Nullable FollowerState followership;
-  private @Nullable Leadership leadership;
-  private long commitIndex;
-  private long reportedCommitIndex;
-  private long readableIndex;
   private boolean isFlushScheduled;
   private long previousTickIndex;
-  private long followersReachedNanos;
   private long requestedSealOffset;
-  private long ruleRepeatedNanos = Watermark.NO_PROOF;
   private boolean needsNextTick;
   private boolean isIdle;
 
@@ -77,23 +55,12 @@ public final class RaftGroup {
     this.log = storage.getLog();
     this.listener = listener;
     nodeId = host.getNodeId();
-    cutLinks = new CutLinkCheck(host);
     recovery = new RestartRecovery(host, storage, this::listSubstituteVoters);
-    election = new Election(host, storage, recovery, new ElectionRoles());
-    transfer = new LeadershipTransfer(host, storage);
+    roles = new RaftRoles(host, storage, listener, recovery, this::scheduleFlush);
+    commits = roles.commits;
+    election = roles.election;
+    planner = roles.planner;
     pairOverride = new PairOverride(host, storage, election);
-    incarnationCheck = new IncarnationCheck(host, storage.getGroupId());
-    planner =
-        new LeaderPlanner(
-            host,
-            log,
-            listener,
-            transfer,
-            incarnationCheck,
-            this::appendMembership,
-            this::appendEmptyEntry);
-    commitIndex = log.getSnapshot().index();
-    readableIndex = commitIndex;
     host.getHeartbeats().getCapacity().addReplicas(1);
   }
 
@@ -106,42 +73,42 @@ public final class RaftGroup {
   }
 
   public boolean isLeader() {
-    return leadership != null;
+    return roles.leadership != null;
   }
 
   /**
    * Returns whether {@link #propose} may be called: this replica leads, and is not handing over.
    */
   public boolean canPropose() {
-    return leadership != null && !transfer.isActive();
+    return roles.leadership != null && !roles.transfer.isActive();
   }
 
   /** Returns whether this replica is handing over, or has just done so and knows no leader yet. */
   public boolean isTransferPending() {
-    return transfer.isActive()
-        || (getLeaderId() == NodeAddress.NO_NODE && transfer.isRecent(host.getNowNanos()));
+    return roles.transfer.isActive()
+        || (getLeaderId() == NodeAddress.NO_NODE && roles.transfer.isRecent(host.getNowNanos()));
   }
 
   /** Returns the leader's id, or {@link NodeAddress#NO_NODE}. */
   public int getLeaderId() {
-    if (leadership != null) {
+    if (roles.leadership != null) {
       return nodeId;
     }
-    return followership == null ? NodeAddress.NO_NODE : followership.getLeaderId();
+    return roles.followership == null ? NodeAddress.NO_NODE : roles.followership.getLeaderId();
   }
 
   /** Returns when a follower last heard from its leader, or {@link Long#MAX_VALUE}. */
   public long getLeaderContactNanos() {
-    return followership == null ? Long.MAX_VALUE : followership.getContactNanos();
+    return roles.followership == null ? Long.MAX_VALUE : roles.followership.getContactNanos();
   }
 
   /** Returns the index of a leader's first entry in its term. */
   public long getTermStartIndex() {
-    return Objects.requireNonNull(leadership).getFirstIndex();
+    return Objects.requireNonNull(roles.leadership).getFirstIndex();
   }
 
   public long getCommitIndex() {
-    return commitIndex;
+    return commits.getCommitIndex();
   }
 
   /**
@@ -149,12 +116,12 @@ public final class RaftGroup {
    * commit without it, so that its failure leaves no session without a replica.
    */
   public long getReadableIndex() {
-    return readableIndex;
+    return commits.getReadableIndex();
   }
 
   /** Returns the proof instant for {@link #getReadableIndex}. */
   public long getProofNanos() {
-    return proofs.getProofNanos();
+    return commits.getProofNanos();
   }
 
   public long getLastIndex() {
@@ -206,8 +173,8 @@ public final class RaftGroup {
 
   /** Sets the voters, preferred leader first, toward which a leader moves the group. */
   public void setTarget(List<Integer> voters, long epoch) {
-    if (planner.updateTarget(voters, epoch) && leadership != null) {
-      leadership.updateFollowers(voters);
+    if (planner.updateTarget(voters, epoch) && roles.leadership != null) {
+      roles.leadership.updateFollowers(voters);
     }
   }
 
@@ -230,14 +197,16 @@ public final class RaftGroup {
    * hold all data; or else 0.
    */
   public long getSettledEpoch() {
-    return leadership != null && isMoving()
-        ? planner.computeSettledEpoch(leadership, commitIndex)
+    return roles.leadership != null && isMoving()
+        ? planner.computeSettledEpoch(roles.leadership, getCommitIndex())
         : 0;
   }
 
   /** Returns which link a move has long been waiting for, if this replica leads; or null. */
   public @Nullable String findMoveBlockedReason() {
-    return leadership != null && isMoving() ? planner.findMoveBlockedReason(leadership) : null;
+    return roles.leadership != null && isMoving()
+        ? planner.findMoveBlockedReason(roles.leadership)
+        : null;
   }
 
   private boolean isMoving() {
@@ -249,7 +218,7 @@ public final class RaftGroup {
    * respond.
    */
   public boolean hasLeaderReachedAllSince(long sinceNanos) {
-    return followersReachedNanos > sinceNanos;
+    return roles.getFollowersReachedNanos() > sinceNanos;
   }
 
   /** Returns whether the group has too few voters, and this replica is to become one. */
@@ -263,14 +232,14 @@ public final class RaftGroup {
 
   /** Returns the lowest index that a responsive follower has, or the commit index if lower. */
   public long getReplicatedIndex() {
-    return leadership == null
-        ? commitIndex
-        : Math.min(commitIndex, leadership.computeMinMatchIndex());
+    return roles.leadership == null
+        ? getCommitIndex()
+        : Math.min(getCommitIndex(), roles.leadership.computeMinMatchIndex());
   }
 
   /** Returns whether this replica leads, and no quorum has memory to spare for more writes. */
   public boolean isQuorumUnderMemoryPressure() {
-    return leadership != null && leadership.isQuorumUnderMemoryPressure();
+    return roles.leadership != null && roles.leadership.isQuorumUnderMemoryPressure();
   }
 
   /**
@@ -278,7 +247,7 @@ public final class RaftGroup {
    * acceptsBackfill}.
    */
   public boolean doFollowersAcceptBackfill() {
-    return leadership != null && leadership.doFollowersAcceptBackfill();
+    return roles.leadership != null && roles.leadership.doFollowersAcceptBackfill();
   }
 
   /** Returns which restarted peers a replica with no leader waits for, or null. */
@@ -305,7 +274,7 @@ public final class RaftGroup {
     boolean isForced = pairOverride.forceElection();
     if (isForced) {
       // A pair's leader may have outlasted its quorum.
-      clearRole();
+      roles.clearRole();
     }
     return isForced || wasBlocked;
   }
@@ -320,17 +289,18 @@ public final class RaftGroup {
   }
 
   public long propose(LogEntry.Kind kind, byte[] payload) {
-    return canPropose() ? appendOwnEntry(kind, payload) : 0;
+    return canPropose() ? roles.appendOwnEntry(kind, payload) : 0;
   }
 
   /** Replaces the committed entries up to {@code index} by {@code state}. */
   public void compact(long index, byte[] state) {
-    if (index > commitIndex) {
-      throw new IllegalArgumentException("index " + index + " exceeds commit index " + commitIndex);
+    if (index > getCommitIndex()) {
+      throw new IllegalArgumentException(
+          "index " + index + " exceeds commit index " + getCommitIndex());
     }
     if (index > log.getSnapshot().index()) {
       storage.compactThrough(index, state);
-      advanceReadableIndex(index);
+      commits.advanceReadableIndex(index);
     }
   }
 
@@ -353,10 +323,10 @@ public final class RaftGroup {
 
   /** Asks for a proof instant later than now, without waiting for the next heartbeat. */
   public void requestProof() {
-    if (leadership != null) {
-      leadership.requestHeartbeats();
-    } else if (followership != null) {
-      followership.requestProof();
+    if (roles.leadership != null) {
+      roles.leadership.requestHeartbeats();
+    } else if (roles.followership != null) {
+      roles.followership.requestProof();
     }
     scheduleFlush();
   }
@@ -367,18 +337,7 @@ public final class RaftGroup {
    * also cover the earlier terms and memberships, whose replicas are not asked.
    */
   public @Nullable CommitReport createCommitReport() {
-    if (getProofNanos() <= ruleRepeatedNanos) {
-      return null;
-    }
-    if (leadership == null) {
-      long matchIndex = followership == null ? 0 : followership.getMatchIndex();
-      return new CommitReport(
-          getGroupId(), getTerm(), commitIndex, log.getLastIndex(), List.of(), matchIndex);
-    }
-    return commitIndex < Math.max(leadership.getFirstIndex(), log.getMembershipIndex())
-        ? null
-        : new CommitReport(
-            getGroupId(), getTerm(), commitIndex, log.getLastIndex(), getMembership().voters());
+    return commits.createReport(roles.leadership, roles.followership);
   }
 
   /**
@@ -386,39 +345,21 @@ public final class RaftGroup {
    * followers also commit what both have synced, which needs no leader.
    */
   public void adoptCommitIndex(int peerId, CommitReport report) {
-    long verifiedIndex = followership == null ? 0 : followership.getVerifiedIndex();
-    long index = Math.min(report.commitIndex(), isLeader() ? log.getLastIndex() : verifiedIndex);
-    if (followership != null) {
-      index =
-          Math.max(
-              index, followership.computeFollowersCommitIndex(nodeId, peerId, report.matchIndex()));
-    }
-    if (report.term() == getTerm() && index > readableIndex) {
-      commitIndex = Math.max(commitIndex, index);
-      scheduleFlush();
-      advanceReadableIndex(index);
-    }
+    roles.onCommitReport(peerId, report);
   }
 
   /** Voids the votes and acknowledgments of a peer's earlier incarnation. */
   public void onPeerRestarted(int peerId) {
     leaveIdleState();
-    if (leadership != null) {
-      leadership.resetFollower(peerId);
-      transfer.onPeerRestarted(peerId);
-    }
-    election.onPeerRestarted(peerId);
-    if (followership != null && followership.getLeaderId() == peerId) {
-      clearRole();
-    }
+    roles.onPeerRestarted(peerId);
     recovery.onPeerRestarted(peerId);
   }
 
   /** Treats the replica as restarted, since another process of its node may have acted for it. */
   public void repeatRestartRule() {
     leaveIdleState();
-    enterTerm(getTerm(), nodeId);
-    ruleRepeatedNanos = host.getNowNanos();
+    roles.enterTerm(getTerm(), nodeId);
+    commits.onRestartRuleRepeated();
     recovery.startRule();
   }
 
@@ -440,11 +381,11 @@ public final class RaftGroup {
       case Append append -> {
         // The append's own claim waits for its commit, and replaces the one that heartbeats repeat.
         applyHeartbeats(stamp.receivedNanos());
-        onAppend(append, stamp);
+        roles.onAppend(append, stamp);
       }
-      case AppendReply reply -> onAppendReply(reply, stamp);
-      case InstallSnapshot install -> onInstallSnapshot(install, stamp);
-      case RaftMessage.Detach _ -> onDetach(peerId);
+      case AppendReply reply -> roles.onAppendReply(reply, stamp);
+      case InstallSnapshot install -> roles.onInstallSnapshot(install, stamp);
+      case RaftMessage.Detach _ -> roles.onDetach(peerId);
       case VoteRequest request -> {
         applyHeartbeats(stamp.receivedNanos());
         election.onVoteRequest(request, stamp);
@@ -456,13 +397,13 @@ public final class RaftGroup {
       case TimeoutNow timeout -> election.onTimeoutNow(timeout.term());
       case ReportRequest request -> {
         // The peer's replica may have been deleted and created again within one incarnation.
-        if (leadership != null) {
-          leadership.resetFollower(peerId);
+        if (roles.leadership != null) {
+          roles.leadership.resetFollower(peerId);
         }
         recovery.onReportRequest(request, peerId, hostPeerIds);
       }
       case Report report -> {
-        if (incarnationCheck.addReport(peerId, report)) {
+        if (roles.incarnationCheck.addReport(peerId, report)) {
           recovery.recordContact(peerId);
         }
         if (recovery.addReport(report, peerId)) {
@@ -476,18 +417,7 @@ public final class RaftGroup {
    * Advances the proof instant and the contact times to the latest heartbeats of the group's links.
    */
   public void applyHeartbeats(long nowNanos) {
-    if (leadership != null && leadership.pollHeartbeats(nowNanos)) {
-      addLeaderClaim(leadership);
-      advanceReadableIndex(readableIndex);
-    } else if (followership != null) {
-      FrameStamp stamp = followership.getAttachment().pollStamp(nowNanos);
-      if (stamp != null) {
-        followership.recordContact(stamp.receivedNanos());
-        election.onLeaderContact(stamp);
-        proofs.addClaim(stamp.echoNanos(), followership.getClaimedIndex());
-        advanceReadableIndex(readableIndex);
-      }
-    }
+    roles.applyHeartbeats(nowNanos);
   }
 
   /**
@@ -498,29 +428,29 @@ public final class RaftGroup {
     if (needsNextTick || !recovery.isComplete()) {
       return false;
     }
-    if (leadership != null) {
-      return !transfer.isActive()
-          && leadership.hasQuorumContactWithin(QUIESCENT_TICK_NANOS, nowNanos);
+    if (roles.leadership != null) {
+      return !roles.transfer.isActive()
+          && roles.leadership.hasQuorumContactWithin(QUIESCENT_TICK_NANOS, nowNanos);
     }
-    return followership != null
-        && !followership.isThrottlingLeader()
-        && nowNanos - followership.getContactNanos()
-            < QUIESCENT_TICK_NANOS + followership.getLeaderPacingNanos();
+    return roles.followership != null
+        && !roles.followership.isThrottlingLeader()
+        && nowNanos - roles.followership.getContactNanos()
+            < QUIESCENT_TICK_NANOS + roles.followership.getLeaderPacingNanos();
   }
 
   /** Returns whether all replicas have every entry, and the group is at its target placement. */
   public boolean isSettled() {
     List<Integer> targetVoters = planner.getTarget().voters();
-    return readableIndex == log.getLastIndex()
+    return getReadableIndex() == log.getLastIndex()
         && !isFlushScheduled
         && !isMoving()
         && !log.getMembership().isPair()
         && !targetVoters.isEmpty()
         && getLeaderId() == targetVoters.getFirst()
-        && (leadership == null
+        && (roles.leadership == null
             ? !election.hasRecentPreVote(host.getNowNanos())
-            : leadership.getFollowers().stream()
-                    .allMatch(follower -> follower.matchIndex == readableIndex)
+            : roles.leadership.getFollowers().stream()
+                    .allMatch(follower -> follower.matchIndex == getReadableIndex())
                 && planner.getTarget().isReachedBy(log.getMembership()));
   }
 
@@ -540,29 +470,25 @@ public final class RaftGroup {
 
   /** Runs the timers, and sends the messages that heartbeats cannot replace. */
   public void onTick(long nowNanos) {
-    assert log.getSnapshot().index() <= readableIndex
-            && readableIndex <= commitIndex
-            && commitIndex <= log.getLastIndex()
-        : "the base, readable, commit and last indexes must ascend, but are "
-            + List.of(log.getSnapshot().index(), readableIndex, commitIndex, log.getLastIndex());
+    commits.checkIndexes();
     applyHeartbeats(nowNanos);
-    needsNextTick = readableIndex < previousTickIndex;
+    needsNextTick = getReadableIndex() < previousTickIndex;
     previousTickIndex = log.getLastIndex();
-    cutLinks.onTick(log.getMembership(), nowNanos);
-    if (followership != null && followership.checkStatus(this::getEligibility)) {
+    roles.cutLinks.onTick(log.getMembership(), nowNanos);
+    if (roles.followership != null && roles.followership.checkStatus(this::getEligibility)) {
       scheduleFlush();
     }
-    storage.storeCommitIndex(commitIndex);
-    if (leadership != null || followership != null) {
+    storage.storeCommitIndex(getCommitIndex());
+    if (roles.leadership != null || roles.followership != null) {
       pairOverride.recordKnownLeader(
-          leadership == null ? nowNanos : leadership.computeQuorumContactNanos());
+          roles.leadership == null ? nowNanos : roles.leadership.computeQuorumContactNanos());
     }
-    recovery.onTick(hostPeerIds, followership != null, nowNanos);
+    recovery.onTick(hostPeerIds, roles.followership != null, nowNanos);
     if (pairOverride.hasRevokedPeer() && recovery.isParticipating()) {
       pairOverride.forceElection();
     }
-    if (leadership != null) {
-      tickLeader(leadership, nowNanos);
+    if (roles.leadership != null) {
+      needsNextTick |= roles.tickLeader(roles.leadership, nowNanos);
     } else {
       election.onTick(nowNanos);
     }
@@ -571,7 +497,7 @@ public final class RaftGroup {
   /** Lets the WAL's next batch report the new entries as durable. */
   public void requestSync() {
     if (!storage.isDeleted()) {
-      storage.requestSync(this::onEntriesDurable);
+      storage.requestSync(roles::onEntriesDurable);
     }
   }
 
@@ -582,22 +508,12 @@ public final class RaftGroup {
       return;
     }
     requestSync();
-    if (leadership != null) {
-      leadership.sendAppends(commitIndex);
-    } else if (followership != null) {
-      if (!host.canFollowersCommit()) {
-        followership.reportNewCommit(commitIndex);
-      }
-      AppendReply reply = followership.takeReply(commitIndex, this::getEligibility);
-      if (reply != null) {
-        sendMessage(followership.getLeaderId(), reply);
-      }
-    }
+    roles.sendDueMessages(this::getEligibility);
   }
 
   /** Stops the replica and removes it from the WAL. */
   public void delete() {
-    clearRole();
+    roles.clearRole();
     storage.delete();
     host.getHeartbeats().getCapacity().addReplicas(-1);
   }
@@ -618,267 +534,13 @@ public final class RaftGroup {
     return hasNewerLog && recovery.isParticipating() && !recovery.isKnownMember(peerId);
   }
 
-  // Roles
-
-  private final class ElectionRoles implements Election.Roles {
-    @Override
-    public boolean hasLiveLeader(long nowNanos) {
-      return leadership != null
-          || (followership != null
-              && nowNanos - followership.getContactNanos() < LEADER_LEASE_NANOS);
-    }
-
-    @Override
-    public int getStaggerCount() {
-      boolean isFit = isEligible() && !host.getHeartbeats().getCapacity().isShortOfCpu();
-      return planner.getTarget().getRank(nodeId) + (isFit ? 0 : INELIGIBLE_RANK_PENALTY);
-    }
-
-    @Override
-    public boolean isEligible() {
-      return !listener.getEligibility().isBelow(LeaderEligibility.COMPLETE);
-    }
-
-    @Override
-    public void enterTerm(long term, int votedFor) {
-      RaftGroup.this.enterTerm(term, votedFor);
-    }
-
-    @Override
-    public void clearRole() {
-      RaftGroup.this.clearRole();
-    }
-
-    @Override
-    public void becomeLeader() {
-      clearRole();
-      leadership = new Leadership(host, storage, listener, planner.getTarget().voters());
-      host.getHeartbeats().getCapacity().addLeaders(1);
-      host.requestUnpacedFlush();
-      if (election.isPeerCutOff(host.getNowNanos())) {
-        leadership.deferPreferredTransfer();
-      }
-      if (!election.getMembership().equals(log.getMembership())) {
-        appendMembership(election.getMembership());
-      }
-      appendEmptyEntry();
-    }
-  }
-
-  private void enterTerm(long term, int votedFor) {
-    if (leadership != null) {
-      election.resetTimer();
-    }
-    clearRole();
-    proofs.dropPendingClaims();
-    storage.setVote(term, votedFor);
-  }
-
-  private void clearRole() {
-    boolean wasLeader = leadership != null;
-    if (leadership != null) {
-      leadership.withdrawClaims();
-      host.getHeartbeats().getCapacity().addLeaders(-1);
-      cutLinks.recordResignation(leadership);
-    } else if (followership != null) {
-      sendMessage(followership.getLeaderId(), new RaftMessage.Detach());
-    }
-    followership = null;
-    election.cancelCampaign();
-    leadership = null;
-    transfer.cancel();
-    if (wasLeader) {
-      listener.onLeadershipLost();
-    }
-  }
-
-  // Follower
-
-  /** Accepts the sender as the leader of {@code term}, or tells it that the term is over. */
-  private @Nullable FollowerState followLeader(long term, FrameStamp stamp) {
-    if (term < getTerm()) {
-      sendMessage(stamp.senderId(), new VoteReply(getTerm(), false, false));
-      return null;
-    }
-    if (term > getTerm()) {
-      enterTerm(term, NodeAddress.NO_NODE);
-    }
-    if (leadership != null) {
-      throw new IllegalStateException(
-          "group %d: nodes %d and %d both lead term %d"
-              .formatted(getGroupId(), nodeId, stamp.senderId(), term));
-    }
-    if (followership == null) {
-      clearRole();
-      election.onLeaderFound();
-      followership =
-          new FollowerState(
-              host.getHeartbeats().getLink(stamp.senderId()),
-              storage,
-              listener,
-              () -> election.hasRecentPreVote(host.getNowNanos()));
-      listener.onLeaderFound();
-    }
-    followership.recordContact(stamp.receivedNanos());
-    election.onLeaderContact(stamp);
-    scheduleFlush();
-    return followership;
-  }
-
-  private void onAppend(Append append, FrameStamp stamp) {
-    FollowerState follower = followLeader(append.term(), stamp);
-    if (follower == null) {
-      return;
-    }
-    follower.getAttachment().selectSender(stamp);
-    follower.storeEntries(append, Math.max(commitIndex, storage.getStoredCommitIndex()));
-    if (append.reachesAllFollowers()) {
-      followersReachedNanos = stamp.echoNanos();
-    }
-    proofs.addClaim(
-        append.echoNanos() == RaftMessage.FRAME_ECHO ? stamp.echoNanos() : append.echoNanos(),
-        append.lastIndex());
-    commitIndex =
-        Math.max(commitIndex, Math.min(append.commitIndex(), follower.getVerifiedIndex()));
-    advanceFollowerCommit(follower);
-  }
-
-  private void advanceFollowerCommit(FollowerState follower) {
-    commitIndex = Math.max(commitIndex, follower.computePairCommitIndex());
-    advanceReadableIndex(commitIndex);
-  }
-
-  private void onInstallSnapshot(InstallSnapshot install, FrameStamp stamp) {
-    LogSnapshot base = install.base();
-    if (followLeader(install.term(), stamp) == null
-        || log.matches(base.index(), base.term())
-        || !listener.prepareSnapshotInstall(base, install.replicatedOffset())) {
-      return;
-    }
-    log.getEntriesAfter(commitIndex).reversed().forEach(listener::onEntryDiscarded);
-    storage.installSnapshot(base);
-    commitIndex = base.index();
-    readableIndex = base.index();
-    listener.onSnapshotInstalled();
-  }
-
-  // Leader
-
-  private long appendOwnEntry(LogEntry.Kind kind, byte[] payload) {
-    LogEntry entry = new LogEntry(log.getLastIndex() + 1, getTerm(), kind, payload);
-    storage.appendEntry(entry);
-    Objects.requireNonNull(leadership).recordAppend(entry.index());
-    listener.onEntryAppended(entry);
-    scheduleFlush();
-    return entry.index();
-  }
-
-  private long appendEmptyEntry() {
-    return appendOwnEntry(LogEntry.Kind.EMPTY, new byte[0]);
-  }
-
-  private void appendMembership(Membership membership) {
-    LOGGER.info(
-        "group {}: the voters become {}, and the learners {}",
-        getGroupId(),
-        membership.voters(),
-        membership.learners());
-    ByteWriter payload = new ByteWriter();
-    membership.writeTo(payload);
-    appendOwnEntry(LogEntry.Kind.MEMBERSHIP, payload.toByteArray());
-    Objects.requireNonNull(leadership).updateFollowers(planner.getTarget().voters());
-  }
-
-  private void onAppendReply(AppendReply reply, FrameStamp stamp) {
-    Leadership leader = leadership;
-    FollowerProgress follower =
-        leader == null || reply.term() != getTerm() ? null : leader.findFollower(stamp.senderId());
-    if (leader == null || follower == null) {
-      return;
-    }
-    follower.recordReply(reply, stamp);
-    addLeaderClaim(leader);
-    if (follower.isHeartbeatDue || follower.nextIndex <= log.getLastIndex()) {
-      scheduleFlush();
-    }
-    advanceLeaderCommit(leader);
-  }
-
-  private void addLeaderClaim(Leadership leader) {
-    long confirmedNanos = leader.computeConfirmedNanos();
-    proofs.addClaim(confirmedNanos, leader.findLastIndexBefore(confirmedNanos));
-  }
-
-  private void onEntriesDurable() {
-    scheduleFlush();
-    if (leadership != null) {
-      advanceLeaderCommit(leadership);
-    } else if (followership != null) {
-      advanceFollowerCommit(followership);
-    }
-  }
-
-  private void advanceLeaderCommit(Leadership leader) {
-    long quorumIndex = leader.computeCommitIndex();
-    long sharedIndex = leader.computeSharedCommitIndex();
-    if (quorumIndex > commitIndex) {
-      commitIndex = quorumIndex;
-      scheduleFlush();
-      if (sharedIndex < commitIndex && host.canFollowersCommit()) {
-        // Followers report their commit indexes only when they reply for another reason.
-        leader.requestHeartbeats();
-      }
-    }
-    advanceReadableIndex(Math.min(commitIndex, sharedIndex));
-    transfer.sendTimeoutIfCaughtUp();
-  }
-
-  private void tickLeader(Leadership leader, long nowNanos) {
-    long silenceEndNanos = host.getHeartbeats().computeSilenceEndNanos(nowNanos);
-    if (!leader.hasQuorumContactWithin(CHECK_QUORUM_NANOS, silenceEndNanos)
-        && !Reconfiguration.isIrreplaceable(leader, log, commitIndex, host)) {
-      // Followers that still hear this leader would otherwise wait a full election timeout.
-      transfer.abandonLeadership(leader.findLastRespondingVoter());
-      clearRole();
-      election.resetTimer();
-      return;
-    }
-    if (leader.requestMissingReplies()) {
-      needsNextTick = true;
-      scheduleFlush();
-    }
-    planner.onTick(leader, commitIndex, nowNanos);
-  }
-
-  // Shared
-
-  private void onDetach(int peerId) {
-    FollowerProgress follower = leadership == null ? null : leadership.findFollower(peerId);
-    if (follower != null) {
-      follower.attachment.detach();
-    } else if (followership != null && followership.getLeaderId() == peerId) {
-      followership.getAttachment().detach();
-    }
-  }
-
   private LeaderEligibility getEligibility() {
     LeaderEligibility eligibility =
         recovery.isComplete() ? listener.getEligibility() : LeaderEligibility.STALLED;
     // A move cannot end while the leaving voter leads.
-    return eligibility == LeaderEligibility.SERVING && cutLinks.hasCutLink() && !isMoving()
+    return eligibility == LeaderEligibility.SERVING && roles.cutLinks.hasCutLink() && !isMoving()
         ? LeaderEligibility.COMPLETE
         : eligibility;
-  }
-
-  private void advanceReadableIndex(long index) {
-    long previousProofNanos = proofs.getProofNanos();
-    boolean hasNewEntries = index > readableIndex || commitIndex > reportedCommitIndex;
-    readableIndex = Math.max(readableIndex, index);
-    reportedCommitIndex = commitIndex;
-    proofs.proveClaims(readableIndex);
-    if (hasNewEntries || proofs.getProofNanos() > previousProofNanos) {
-      listener.onProgress();
-    }
   }
 
   private void scheduleFlush() {
