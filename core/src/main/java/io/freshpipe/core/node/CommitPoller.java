@@ -3,6 +3,7 @@ package io.freshpipe.core.node;
 import io.freshpipe.core.raft.CommitReport;
 import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.raft.Membership;
+import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.transport.PeerChannel;
 import io.freshpipe.protocol.ByteReader;
 import java.util.ArrayDeque;
@@ -25,9 +26,6 @@ import java.util.function.Consumer;
 final class CommitPoller {
   /** A poll that this many later ones have followed is slower than a proof. */
   private static final int MAX_PENDING_POLLS = 32;
-
-  /** The time of two urgent flushes. */
-  private static final long LEADER_SILENCE_NANOS = 2 * FlushPacer.MAX_URGENT_INTERVAL_NANOS;
 
   private final ShardContext context;
   private final ReplicaSet replicas;
@@ -73,7 +71,7 @@ final class CommitPoller {
    */
   void requestPollIfLeaderIsSilent(Replica replica, long nowNanos) {
     if (replica.hasWaitingReads()
-        && replica.getGroup().getLeaderContactNanos() < nowNanos - LEADER_SILENCE_NANOS) {
+        && replica.getGroup().getLeaderContactNanos() < nowNanos - RaftGroup.LEADER_SILENCE_NANOS) {
       requestPoll(replica);
     }
   }

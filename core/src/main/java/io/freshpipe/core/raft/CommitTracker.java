@@ -11,12 +11,13 @@ import org.jspecify.annotations.Nullable;
  * advance is reported to the {@link RaftListener}.
  */
 final class CommitTracker {
+  final ProofTracker proofs = new ProofTracker();
+
   private final RaftHost host;
   private final GroupStorage storage;
   private final RaftLog log;
   private final RaftListener listener;
   private final Runnable flushScheduler;
-  private final ProofTracker proofs = new ProofTracker();
   private long commitIndex;
   private long reportedCommitIndex;
   private long readableIndex;

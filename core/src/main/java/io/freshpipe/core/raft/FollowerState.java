@@ -2,7 +2,9 @@ package io.freshpipe.core.raft;
 
 import io.freshpipe.core.raft.RaftMessage.Append;
 import io.freshpipe.core.raft.RaftMessage.AppendReply;
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -102,8 +104,9 @@ final class FollowerState {
     isProofDue = true;
   }
 
-  void storeEntries(Append append, long commitIndex) {
-    if (append.lastIndex() < commitIndex) {
+  /** {@code isOvertaken} says that forwarded entries of this term follow the append's last. */
+  void storeEntries(Append append, long commitIndex, boolean isOvertaken) {
+    if (append.lastIndex() < commitIndex && !isOvertaken) {
       throw createDivergenceError("ends at index " + append.lastIndex(), commitIndex);
     }
     claimedIndex = append.lastIndex();
@@ -128,11 +131,44 @@ final class FollowerState {
     }
     rejectedAfterIndex = RaftMessage.NOT_REJECTED;
     verifiedIndex = Math.max(verifiedIndex, append.previousIndex());
-    for (LogEntry entry : append.entries()) {
+    storeNextEntries(append.entries(), commitIndex, entry -> admitEntry(entry, append));
+  }
+
+  /** Stores the entries if they continue the leader's log, and space and memory are not short. */
+  void storeForwardedEntries(RaftMessage.ForwardedEntries forwarded, long commitIndex) {
+    if (forwarded.previousIndex() <= verifiedIndex) {
+      storeNextEntries(
+          forwarded.entries(),
+          commitIndex,
+          _ -> listener.hasMemoryForEntries() && !storage.isWalLowOnSpace());
+    }
+  }
+
+  /**
+   * Returns the entries that let the sender of {@code report} commit this replica's together with
+   * it, or null if it lacks none or over {@code maxBytes}.
+   */
+  RaftMessage.@Nullable ForwardedEntries selectMissingEntries(CommitReport report, long maxBytes) {
+    long previousIndex = report.matchIndex();
+    if (previousIndex == 0
+        || previousIndex < log.getSnapshot().index()
+        || report.lastIndex() >= verifiedIndex
+        || log.getBytesBetween(previousIndex, verifiedIndex) > maxBytes) {
+      return null;
+    }
+    return new RaftMessage.ForwardedEntries(
+        storage.getTerm(),
+        previousIndex,
+        log.getEntriesAfter(previousIndex).subList(0, (int) (verifiedIndex - previousIndex)));
+  }
+
+  private void storeNextEntries(
+      List<LogEntry> entries, long commitIndex, Predicate<LogEntry> isAdmitted) {
+    for (LogEntry entry : entries) {
       if (!log.matches(entry.index(), entry.term())) {
         // The next heartbeat is rejected, which makes the leader resend what is skipped here.
         if (entry.kind() == LogEntry.Kind.DATA
-            && !(listener.canAcceptEntries() && admitEntry(entry, append))) {
+            && !(listener.canAcceptEntries() && isAdmitted.test(entry))) {
           return;
         }
         if (entry.index() <= log.getLastIndex()) {

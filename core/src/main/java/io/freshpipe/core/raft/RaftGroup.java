@@ -31,6 +31,9 @@ public final class RaftGroup {
   /** The same for a group that is {@linkplain #setIdle idle}. */
   public static final long IDLE_TICK_NANOS = 4000 * MILLISECOND;
 
+  /** The time of two urgent flushes, after which followers commit without their leader. */
+  public static final long LEADER_SILENCE_NANOS = 20 * MILLISECOND;
+
   private final RaftHost host;
   private final GroupStorage storage;
   private final RaftLog log;
@@ -342,7 +345,8 @@ public final class RaftGroup {
 
   /**
    * Commits what another replica of this term has committed, a flush before it would say so. Two
-   * followers also commit what both have synced, which needs no leader.
+   * followers also commit what both have synced, which needs no leader. If that is silent, one
+   * forwards the entries that the other lacks.
    */
   public void adoptCommitIndex(int peerId, CommitReport report) {
     roles.onCommitReport(peerId, report);
@@ -384,6 +388,7 @@ public final class RaftGroup {
         roles.onAppend(append, stamp);
       }
       case AppendReply reply -> roles.onAppendReply(reply, stamp);
+      case RaftMessage.ForwardedEntries forwarded -> roles.onForwardedEntries(forwarded);
       case InstallSnapshot install -> roles.onInstallSnapshot(install, stamp);
       case RaftMessage.Detach _ -> roles.onDetach(peerId);
       case VoteRequest request -> {

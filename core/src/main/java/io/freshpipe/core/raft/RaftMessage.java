@@ -38,6 +38,13 @@ public sealed interface RaftMessage {
       implements RaftMessage {}
 
   /**
+   * Entries of the leader of {@code term}, from a follower to another that lacks them. It has the
+   * effect of a delayed {@link Append}, but makes no claim.
+   */
+  record ForwardedEntries(long term, long previousIndex, List<LogEntry> entries)
+      implements RaftMessage {}
+
+  /**
    * A follower's state.
    *
    * @param matchIndex the highest index that is durable and agrees with the leader

@@ -28,6 +28,7 @@ public final class RaftMessageCodec {
   private static final int DETACH = 9;
   private static final int SEAL_REQUEST = 10;
   private static final int SEGMENT_OFFER = 11;
+  private static final int FORWARDED_ENTRIES = 12;
   private static final int REMOVED_VOTER_TAG = 1;
   private static final int REACHES_ALL_FOLLOWERS_TAG = 1;
   private static final int RECENT_PRE_VOTE_TAG = 1;
@@ -46,6 +47,12 @@ public final class RaftMessageCodec {
       case RaftMessage.SegmentOffer offer -> {
         writer.writeByte(SEGMENT_OFFER);
         writer.writeBytes(offer.payload());
+      }
+      case RaftMessage.ForwardedEntries forwarded -> {
+        writer.writeByte(FORWARDED_ENTRIES);
+        writer.writeVarLong(forwarded.term());
+        writer.writeVarLong(forwarded.previousIndex());
+        writer.writeList(forwarded.entries(), entry -> entry.writeTo(writer));
       }
       case Append append -> writeAppend(append, writer);
       case AppendReply reply -> writeAppendReply(reply, writer);
@@ -136,6 +143,11 @@ public final class RaftMessageCodec {
       case DETACH -> new RaftMessage.Detach();
       case SEAL_REQUEST -> new RaftMessage.SealRequest(reader.readVarLong());
       case SEGMENT_OFFER -> new RaftMessage.SegmentOffer(reader.readBytes());
+      case FORWARDED_ENTRIES ->
+          new RaftMessage.ForwardedEntries(
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readList(() -> LogEntry.readFrom(reader)));
       case TIMEOUT_NOW -> new TimeoutNow(reader.readVarLong());
       case REPORT_REQUEST -> new ReportRequest(reader.readLong(), StartIds.readFrom(reader));
       case REPORT ->

@@ -43,6 +43,8 @@ final class RaftRoles implements Election.Roles {
   private final RaftListener listener;
   private final Runnable flushScheduler;
   private long followersReachedNanos;
+  // The newest entry that another follower may have forwarded.
+  private LogPosition forwardedPosition = LogPosition.EMPTY;
 
   RaftRoles(
       RaftHost host,
@@ -191,6 +193,7 @@ final class RaftRoles implements Election.Roles {
               Math.min(report.commitIndex(), followership.getVerifiedIndex()),
               followership.computeFollowersCommitIndex(
                   host.getNodeId(), peerId, report.matchIndex())));
+      forwardMissingEntries(followership, peerId, report);
     }
   }
 
@@ -219,11 +222,24 @@ final class RaftRoles implements Election.Roles {
     }
     follower.getAttachment().selectSender(stamp);
     follower.storeEntries(
-        append, Math.max(commits.getCommitIndex(), storage.getStoredCommitIndex()));
+        append,
+        computeKnownCommitIndex(),
+        append.term() == forwardedPosition.term()
+            && append.lastIndex() < forwardedPosition.index());
     if (append.reachesAllFollowers()) {
       followersReachedNanos = stamp.echoNanos();
     }
     commits.onAppend(append, stamp, follower);
+  }
+
+  void onForwardedEntries(RaftMessage.ForwardedEntries forwarded) {
+    if (followership != null && forwarded.term() == storage.getTerm()) {
+      followership.storeForwardedEntries(forwarded, computeKnownCommitIndex());
+      LogPosition end = new LogPosition(forwarded.term(), followership.getVerifiedIndex());
+      forwardedPosition = end.compareTo(forwardedPosition) > 0 ? end : forwardedPosition;
+      flushScheduler.run();
+      host.requestUnpacedFlush();
+    }
   }
 
   void onInstallSnapshot(InstallSnapshot install, FrameStamp stamp) {
@@ -237,6 +253,26 @@ final class RaftRoles implements Election.Roles {
     storage.installSnapshot(base);
     commits.skipToSnapshot();
     listener.onSnapshotInstalled();
+  }
+
+  private long computeKnownCommitIndex() {
+    return Math.max(commits.getCommitIndex(), storage.getStoredCommitIndex());
+  }
+
+  /** A silent leader may have served an entry that only it and this replica have. */
+  private void forwardMissingEntries(FollowerState follower, int peerId, CommitReport report) {
+    if (follower.getVerifiedIndex() <= commits.getCommitIndex()
+        || host.getNowNanos() - follower.getContactNanos()
+            <= RaftGroup.LEADER_SILENCE_NANOS + follower.getLeaderPacingNanos()
+        || !host.canFollowersCommit()
+        || !host.canSendEntries(peerId)) {
+      return;
+    }
+    RaftMessage entries = follower.selectMissingEntries(report, host.getMaxAppendBytes());
+    if (entries != null) {
+      sendMessage(peerId, entries);
+      host.requestUnpacedFlush();
+    }
   }
 
   /** Accepts the sender as the leader of {@code term}, or tells it that the term is over. */

@@ -25,12 +25,29 @@ class FollowerStateTest {
         new FollowerState(
             new Heartbeats(_ -> false).getLink(2), storage, new RaftListener() {}, () -> false);
 
-    follower.storeEntries(createAppend(2), COMMIT_INDEX);
-    follower.storeEntries(createAppend(3), COMMIT_INDEX);
+    follower.storeEntries(createAppend(2), COMMIT_INDEX, false);
+    follower.storeEntries(createAppend(3), COMMIT_INDEX, false);
 
     assertThat(
             follower.takeReply(COMMIT_INDEX, () -> LeaderEligibility.SERVING).rejectedAfterIndex())
         .isEqualTo(COMMIT_INDEX);
+  }
+
+  @Test
+  void forwardedEntriesAreStoredOnlyAfterAnEntryThatAgreesWithTheLeader() {
+    GroupStorage storage =
+        new SharedWal(new SharedWalTest.FilePerBatchDevice(), new ManualClock())
+            .createGroup(0, LogSnapshot.createFounding(List.of(1, 2, 3), 1, new byte[0]));
+    storage.appendEntry(new LogEntry(2, 2, LogEntry.Kind.EMPTY, new byte[0]));
+    FollowerState follower =
+        new FollowerState(
+            new Heartbeats(_ -> false).getLink(2), storage, new RaftListener() {}, () -> false);
+    LogEntry entry = new LogEntry(3, 3, LogEntry.Kind.EMPTY, new byte[0]);
+
+    follower.storeForwardedEntries(
+        new RaftMessage.ForwardedEntries(3, 2, List.of(entry)), COMMIT_INDEX);
+
+    assertThat(storage.getLog().getLastIndex()).isEqualTo(2);
   }
 
   /** Beside a slow follower, every resent entry is uncommitted. */
@@ -68,7 +85,8 @@ class FollowerStateTest {
                           1,
                           true,
                           false),
-                      COMMIT_INDEX);
+                      COMMIT_INDEX,
+                      false);
                   return storage.getLog().getLastIndex();
                 });
 
@@ -98,8 +116,8 @@ class FollowerStateTest {
           new Append(
               3, index - 1, previousTerm, entries, COMMIT_INDEX, 0, index, 0, 1, true, false);
       hasMemory.set(false);
-      follower.storeEntries(append, COMMIT_INDEX);
-      follower.storeEntries(append, COMMIT_INDEX);
+      follower.storeEntries(append, COMMIT_INDEX, false);
+      follower.storeEntries(append, COMMIT_INDEX, false);
       assertThat(storage.getLog().getLastIndex()).isEqualTo(index);
       hasMemory.set(true);
       follower.checkStatus(() -> LeaderEligibility.SERVING);
@@ -124,7 +142,9 @@ class FollowerStateTest {
           List<LogEntry> entries = List.of(new LogEntry(index, 3, kind, payload.toByteArray()));
           long previousTerm = storage.getLog().getTerm(index - 1);
           follower.storeEntries(
-              new Append(3, index - 1, previousTerm, entries, 1, 0, index, 0, 1, true, false), 1);
+              new Append(3, index - 1, previousTerm, entries, 1, 0, index, 0, 1, true, false),
+              1,
+              false);
           storage.requestSync(() -> {});
           wal.flush();
           device.syncAll();

@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.raft.RaftMessage;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -75,6 +77,57 @@ final class FollowersCommitTest {
     assertThat(readKey(secondId, false)).isInstanceOf(Response.Failure.class);
   }
 
+  @Test
+  void followerForwardsAServedEntryThatTheOtherNeverReceived() {
+    serveEntryThatSecondFollowerLacks();
+    long term = getGroup(firstId).getTerm();
+
+    assertThat(readKey(firstId, false, 150))
+        .isInstanceOfSatisfying(
+            Response.Context.class, answer -> assertThat(answer.offset()).isOne());
+    assertThat(getGroup(firstId).getTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void followerAcceptsAnAppendThatForwardedEntriesHaveOvertaken() {
+    RaftGroup second = getGroup(secondId);
+    long term = second.getTerm();
+    long previousIndex = entryIndex - 1;
+    serveEntryThatSecondFollowerLacks();
+    readKey(firstId, false, 150);
+    readKey(secondId, false, 60);
+    assertThat(second.getCommitIndex()).isEqualTo(entryIndex);
+    long nowNanos = second.getLeaderContactNanos();
+
+    second.onMessage(
+        new RaftMessage.Append(
+            term,
+            previousIndex,
+            term,
+            List.of(),
+            previousIndex,
+            0,
+            previousIndex,
+            0,
+            0,
+            false,
+            false),
+        new FrameStamp(leaderId, 0, 0, nowNanos));
+
+    assertThat(second.getLastIndex()).isEqualTo(entryIndex);
+  }
+
+  private void serveEntryThatSecondFollowerLacks() {
+    getMachine(leaderId).setExtraDiskNanos(5 * MILLISECOND);
+    nodes.cluster.getNetwork().cutLink(new Link(leaderId, secondId));
+    startDecision();
+    nodes.waitUntil(() -> getGroup(firstId).getLastIndex() == entryIndex);
+    nodes.cluster.getNetwork().cutLink(new Link(leaderId, firstId));
+    nodes.waitUntil(() -> getGroup(leaderId).getReadableIndex() == entryIndex);
+    assertThat(getGroup(firstId).getCommitIndex()).isLessThan(entryIndex);
+    assertThat(getGroup(secondId).getLastIndex()).isLessThan(entryIndex);
+  }
+
   /** The leader's connection is full, so it sends the entry to the first follower only. */
   @Test
   void leaderServesNoEntryThatItsFollowersCouldNotCommit() {
@@ -116,9 +169,14 @@ final class FollowersCommitTest {
 
   /** A session read requires the event's offset. Either waits for 60 ms at most. */
   private Response readKey(int nodeId, boolean isLatest) {
+    return readKey(nodeId, isLatest, 60);
+  }
+
+  private Response readKey(int nodeId, boolean isLatest, int waitMillis) {
     return nodes.sendRequest(
         nodeId,
-        new Request.Read(1, 0, "card", 1, "c-1".getBytes(UTF_8), isLatest ? 0 : 1, isLatest, 60));
+        new Request.Read(
+            1, 0, "card", 1, "c-1".getBytes(UTF_8), isLatest ? 0 : 1, isLatest, waitMillis));
   }
 
   private SimulatedMachine getMachine(int nodeId) {
