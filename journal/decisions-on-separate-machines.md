@@ -77,3 +77,11 @@ The target is 0.1%. On 100 machines:
 - **A loop has little room.** At a load of 0.63, a young collection or 50 ms of steal time leaves a backlog that takes longer to drain than it took to form.
 - **Leaderships still move often,** 6.5 times a second. Whether that pays at this size was not tested by turning it off.
 - **The cold start lasts over a minute,** although the warm-up now covers writes. It reaches its limit of 40 s on two cores.
+
+## The next questions, on 100 machines
+
+Twelve machines have a fifth of this size's late share, so they cannot answer these:
+
+1. Why does each late decision miss its fallback?
+2. Do the leadership transfers for short stalls pay? The same machines run with and without them.
+3. Which of six settings of the loop and the JVM shorten a node's queue? Each is on at half of the nodes, by a bit of the node's id.
