@@ -69,6 +69,10 @@ def merge_reports(generators: list[Path]) -> Record:
     return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
 
 
+def sum_counts(generators: list[Path]) -> Record:
+    return sum((Counter(json.loads((generator / "result.json").read_text())["counts"]) for generator in generators), Counter())
+
+
 def group_records(records: list[Record], interval_seconds: int) -> dict[int, list[Record]]:
     groups = defaultdict(list)
     for record in records:
@@ -195,7 +199,7 @@ def print_decisions(window: Window, generators: list[Path], deadline_ms: int) ->
     print_table("Decisions beside the floor, with a generator's cores", [
         *rows, summarize_generators("all", generators), summarize_generators(f"{len(quiet)} quiet", quiet)])
     if quiet:
-        report = merge_reports(quiet)
+        report = sum_counts(quiet)
         print_table("The quiet generators' causes", [
             {"figure": name, "value": value} for name, value in report.items() if name.startswith("cause_")])
         print_missed_positions("The quiet generators' decisions without all positions", report)
