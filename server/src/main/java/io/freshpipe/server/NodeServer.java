@@ -46,9 +46,9 @@ import io.freshpipe.server.network.SocketRemoteFiles;
 import io.freshpipe.server.network.Sockets;
 import io.freshpipe.server.objects.BackupService;
 import io.freshpipe.server.objects.ObjectStores;
+import io.freshpipe.server.process.BackgroundThreads;
 import io.freshpipe.server.process.FatalErrors;
 import io.freshpipe.server.process.HeapSizer;
-import io.freshpipe.server.process.JvmThreads;
 import io.freshpipe.server.process.NativeLibraries;
 import io.freshpipe.server.process.SystemClock;
 import io.freshpipe.server.process.ThreadPriority;
@@ -129,10 +129,11 @@ public final class NodeServer {
     security = loadSecurity(fileLoops);
 
     boolean usesPriorities = config.admissionPolicy().usesThreadPriorities();
+    BackgroundThreads backgroundThreads = new BackgroundThreads();
     if (usesPriorities) {
       // The event loops and the WAL writer inherit it.
       ThreadPriority.LIVE.applyToCurrentThread();
-      JvmThreads.lowerBackgroundPriority();
+      backgroundThreads.addJvmThreads();
     }
     SystemClock clock = new SystemClock();
 
@@ -146,7 +147,7 @@ public final class NodeServer {
     ShardLoops loops = new ShardLoops(config.shardCount(), clock, peers);
     loop = loops.getControlLoop();
 
-    WorkerPool workers = new WorkerPool(usesPriorities);
+    WorkerPool workers = new WorkerPool(usesPriorities, backgroundThreads);
     // The node owns the injected faults, but needs the runtime first.
     AtomicReference<IntPredicate> faults = new AtomicReference<>(_ -> false);
     IntPredicate isPeerBlocked =
@@ -197,7 +198,13 @@ public final class NodeServer {
             () -> sampleFreeSpace(files), 0, FREE_SPACE_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
     Future<?> _ =
         fileLoops.scheduleWithFixedDelay(
-            clock::sampleCpuLoad, 0, CPU_LOAD_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
+            () -> {
+              clock.sampleCpuLoad();
+              backgroundThreads.updatePriorities(System.nanoTime());
+            },
+            0,
+            CPU_LOAD_SAMPLE_MILLIS,
+            TimeUnit.MILLISECONDS);
     NodeEndpoint endpoint = config.endpoint();
     loops.bindPeerListener(
         getListenAddress(endpoint.getPeerPort()),

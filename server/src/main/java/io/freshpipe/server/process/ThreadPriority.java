@@ -7,6 +7,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,10 +68,7 @@ public enum ThreadPriority {
 
   /** Does the same for a thread of this process, which {@code threadId} names to the kernel. */
   void applyToThread(long threadId, String threadName) {
-    Long number =
-        SET_ATTRIBUTES_NUMBERS.get(
-            System.getProperty("os.name") + " " + System.getProperty("os.arch"));
-    if (number == null || !tryUpdateAttributes(number, threadId)) {
+    if (!tryUpdateAttributes(threadId)) {
       LOGGER.warn(
           "Cannot give thread {} the priority {}; replay may add to the live latency",
           threadName,
@@ -78,7 +76,26 @@ public enum ThreadPriority {
     }
   }
 
-  private boolean tryUpdateAttributes(long setNumber, long threadId) {
+  /**
+   * Returns whether a thread of this process may return from {@link #IDLE}. That needs {@code
+   * CAP_SYS_NICE}, or an {@code RLIMIT_NICE} that covers its nice value.
+   */
+  static boolean canLeaveIdle() {
+    return CompletableFuture.supplyAsync(
+            () ->
+                IDLE.tryUpdateAttributes(CURRENT_THREAD)
+                    && BATCH.tryUpdateAttributes(CURRENT_THREAD),
+            Thread.ofPlatform().name("priority-probe")::start)
+        .join();
+  }
+
+  private boolean tryUpdateAttributes(long threadId) {
+    Long setNumber =
+        SET_ATTRIBUTES_NUMBERS.get(
+            System.getProperty("os.name") + " " + System.getProperty("os.arch"));
+    if (setNumber == null) {
+      return false;
+    }
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
       if (callKernel(setNumber + 1, threadId, attributes, ATTRIBUTES_BYTES) != 0) {

@@ -18,9 +18,9 @@ import java.util.function.BooleanSupplier;
  * raise its priority again without a privilege.
  *
  * <p>Replay and maintenance run at {@link ThreadPriority#IDLE}, which busy CPUs starve. So each has
- * one more thread with a normal share, which runs only its guaranteed slices. An idle worker that
- * the allowance does not need is suspended, since even a short wake-up on a busy CPU can hold up a
- * safepoint. The guaranteed worker resumes it.
+ * one more of the {@link BackgroundThreads}, which runs only its guaranteed slices. An idle worker
+ * that the allowance does not need is suspended, since even a short wake-up on a busy CPU can hold
+ * up a safepoint. The guaranteed worker resumes it.
  */
 public final class WorkerPool {
   private static final long MAX_YIELD_NANOS = 100_000_000;
@@ -35,6 +35,7 @@ public final class WorkerPool {
 
   private final Map<WorkClass, List<Worker>> workers = new EnumMap<>(WorkClass.class);
   private final boolean usesPriorities;
+  private final BackgroundThreads backgroundThreads;
   private final AtomicInteger busyLiveWorkerCount = new AtomicInteger();
 
   private static final class Worker {
@@ -63,7 +64,8 @@ public final class WorkerPool {
     }
   }
 
-  public WorkerPool(boolean usesPriorities) {
+  public WorkerPool(boolean usesPriorities, BackgroundThreads backgroundThreads) {
+    this.backgroundThreads = backgroundThreads;
     this.usesPriorities = usesPriorities;
     for (WorkClass workClass : WorkClass.values()) {
       workers.put(workClass, new CopyOnWriteArrayList<>());
@@ -147,7 +149,9 @@ public final class WorkerPool {
     Worker worker = new Worker(() -> true);
     getWorkers(workClass).add(worker);
     // A live worker keeps the attributes that it inherited.
-    if (priority != ThreadPriority.LIVE) {
+    if (usesPriorities && (workClass == WorkClass.SEALING || workClass == WorkClass.REPAIR)) {
+      backgroundThreads.addCurrentThread();
+    } else if (priority != ThreadPriority.LIVE) {
       priority.applyToCurrentThread();
     }
     while (true) {
@@ -188,7 +192,7 @@ public final class WorkerPool {
     Worker self = new Worker(() -> true);
     self.isGuaranteed = true;
     getWorkers(workClass).add(self);
-    ThreadPriority.BATCH.applyToCurrentThread();
+    backgroundThreads.addCurrentThread();
     while (true) {
       for (Worker worker : getWorkers(workClass)) {
         if (worker.isSuspended && worker.isNeeded.getAsBoolean()) {
