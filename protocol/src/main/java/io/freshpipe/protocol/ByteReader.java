@@ -179,6 +179,10 @@ public final class ByteReader {
     return position < limit;
   }
 
+  public int getRemainingCount() {
+    return limit - position;
+  }
+
   public int getPosition() {
     return position;
   }

@@ -22,7 +22,8 @@ public final class SeededBases {
       SeedTemplate template, Workload workload, FileStore files, int partitionCount)
       throws IOException {
     Catalog catalog = template.compileCatalog();
-    Set<Integer> partitions = IntStream.range(0, partitionCount).boxed().collect(Collectors.toSet());
+    Set<Integer> partitions =
+        IntStream.range(0, partitionCount).boxed().collect(Collectors.toSet());
     try (DataDirectory source = template.openData()) {
       FileStore sourceFiles = new DiskFileStore(source, 0);
       for (KeySpace keys : workload.getKeySpaces()) {

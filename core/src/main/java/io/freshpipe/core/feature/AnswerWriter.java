@@ -21,6 +21,7 @@ final class AnswerWriter {
   private final ViewProgram program;
   private final BucketPage[] totals;
   private final Value value = new Value();
+  private final BucketEntries entries = new BucketEntries();
   private final BitSet incompleteFeatures = new BitSet();
   private long evaluatedAt;
   private IntPredicate isFeatureUsed = _ -> true;
@@ -89,9 +90,12 @@ final class AnswerWriter {
 
         case FeaturePlan.Distinct plan -> {
           value.setLong(
-              findSection(row, plan.sectionIndex()) instanceof DistinctCounter counter
-                  ? counter.countFrom(plan.window().computeFirstBucket(time))
-                  : 0);
+              switch (findSection(row, plan.sectionIndex())) {
+                case DistinctAnswer answer -> answer.countValues(entries);
+                case DistinctCounter counter ->
+                    counter.countFrom(plan.window().computeFirstBucket(time));
+                case null, default -> 0;
+              });
           writeFeature(i, output);
         }
       }

@@ -179,7 +179,12 @@ final class DistinctCounter extends RowSection {
         saturatedBucket >= fromBucket ? Integer.MAX_VALUE : recent.countFrom(fromBucket);
     return exactCount <= MAX_EXACT_COUNT
         ? exactCount
-        : Math.max(MAX_EXACT_COUNT + 1, Objects.requireNonNull(sketch).estimateCount(fromBucket));
+        : estimateCount(Objects.requireNonNull(sketch).countCoupons(fromBucket));
+  }
+
+  /** Returns the answer for more than {@link #MAX_EXACT_COUNT} values. */
+  static long estimateCount(long couponCount) {
+    return Math.max(MAX_EXACT_COUNT + 1, DistinctSketch.estimateCount(couponCount));
   }
 
   /** Returns the fingerprints that {@link #countFrom} counts, or none if it estimates. */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * standard error is at most 0.39%, so 3% is more than 7 standard errors.
  */
 final class DistinctSketch implements BucketMap.RaiseListener {
-  private static final int REGISTER_COUNT = 1 << 15;
+  static final int REGISTER_COUNT = 1 << 15;
   private static final int LEVEL_COUNT = 32;
 
   /** Bounds the time of {@link #removeExpired}, at about 5 ns an entry. */
@@ -35,9 +35,13 @@ final class DistinctSketch implements BucketMap.RaiseListener {
   private static final int PREFETCHED_LEVEL_COUNT = 4;
 
   private static final int MAX_NEWTON_ITERATIONS = 64;
+
+  /** The estimate for each number of coupons, or 0 until a thread has stored it. */
+  private static final int[] ESTIMATES = new int[REGISTER_COUNT];
+
   private static final Hasher64 HASHER = Hashing.komihash5_0();
-  private static final BucketLayout COUNT_LAYOUT = new BucketLayout(/* hasExactSums= */ false);
-  private static final int COUNT_COLUMN =
+  static final BucketLayout COUNT_LAYOUT = new BucketLayout(/* hasExactSums= */ false);
+  static final int COUNT_COLUMN =
       COUNT_LAYOUT.addGroup(
               new Input(
                   0,
@@ -172,9 +176,25 @@ final class DistinctSketch implements BucketMap.RaiseListener {
     couponCounts.addToCount(bucket, COUNT_COLUMN, 1);
   }
 
-  long estimateCount(long fromBucket) {
+  long countCoupons(long fromBucket) {
     couponCounts.computeTotal(fromBucket, total);
-    double observed = (double) total.cells[COUNT_COLUMN] / REGISTER_COUNT;
+    return total.cells[COUNT_COLUMN];
+  }
+
+  static long estimateCount(long couponCount) {
+    if (couponCount >= ESTIMATES.length) {
+      return solveCount(couponCount);
+    }
+    int estimate = ESTIMATES[(int) couponCount];
+    if (estimate == 0) {
+      estimate = (int) solveCount(couponCount);
+      ESTIMATES[(int) couponCount] = estimate;
+    }
+    return estimate;
+  }
+
+  private static long solveCount(long couponCount) {
+    double observed = (double) couponCount / REGISTER_COUNT;
     // The expectation is concave in the values per register, so Newton's method rises to the root.
     double load = observed;
     for (int iteration = 0; iteration < MAX_NEWTON_ITERATIONS; iteration++) {
@@ -260,7 +280,7 @@ final class DistinctSketch implements BucketMap.RaiseListener {
   }
 
   /** Returns the level times {@link #REGISTER_COUNT}, plus the register. */
-  private static int computeCoupon(long fingerprint) {
+  static int computeCoupon(long fingerprint) {
     long hash = HASHER.hashLongLongToLong(fingerprint, 0);
     int level = Math.min(Long.numberOfLeadingZeros(hash), LEVEL_COUNT - 1);
     return level * REGISTER_COUNT + ((int) hash & (REGISTER_COUNT - 1));

@@ -46,10 +46,25 @@ final class PackedBucketMap {
     if (array.length < capacity) {
       array = new byte[capacity + capacity / 16];
     }
-    length = sourceLength;
-    System.arraycopy(source, start, array, 0, length);
+    System.arraycopy(source, start, array, 0, sourceLength);
+    readHeader(0, sourceLength);
+  }
+
+  /**
+   * Replaces the content with the next result of {@link #writeTo} in {@code source}, without a
+   * copy. The map must only be searched from then on.
+   */
+  void referToNext(ByteReader source) {
+    clear();
+    array = source.getArray();
+    int encodingLength = source.readVarInt();
+    readHeader(source.skipBytes(encodingLength), encodingLength);
+  }
+
+  private void readHeader(int start, int encodingLength) {
+    length = encodingLength;
     if (length > 0) {
-      ByteReader reader = new ByteReader(array, 0, length);
+      ByteReader reader = new ByteReader(array, start, length);
       size = reader.readVarInt();
       minBucket = reader.readSignedVarLong();
       bucketWidth = reader.readByte();
@@ -134,6 +149,15 @@ final class PackedBucketMap {
       return size;
     }
     int count = 0;
+    if (BitPacking.isSingleLoad(array, bucketsStart, size, bucketWidth)) {
+      long mask = (1L << bucketWidth) - 1;
+      long lastExcluded = firstBucket - minBucket - 1;
+      for (int i = 0, bitIndex = 0; i < size; i++, bitIndex += bucketWidth) {
+        long value = BitPacking.loadBits(array, bucketsStart, bitIndex) & mask;
+        count += (int) ((lastExcluded - value) >>> (Long.SIZE - 1));
+      }
+      return count;
+    }
     for (int i = 0; i < size; i++) {
       count += getBucket(i) >= firstBucket ? 1 : 0;
     }
@@ -187,7 +211,7 @@ final class PackedBucketMap {
     if (blocks.length < 2 * blockCount) {
       blocks = new long[2 * (blockCount + blockCount / 8)];
     }
-    ByteReader reader = new ByteReader(array, bucketsStart, length - bucketsStart);
+    ByteReader reader = new ByteReader(array, bucketsStart, array.length - bucketsStart);
     reader.skipBytes(BitPacking.computeByteCount(size, bucketWidth));
     long key = 0;
     for (int block = 0; block < blockCount; block++) {

@@ -97,7 +97,7 @@ public final class Projector {
             ? beginUpdate(plan, keyArray, keyStart, keyLength, record, output)
             : null;
     if (update != null) {
-      projector.writeUpdate(update);
+      projector.writeUpdate(record, update);
     }
     projector.releaseStrings();
     return isProjected;

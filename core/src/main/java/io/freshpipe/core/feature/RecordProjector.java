@@ -16,6 +16,8 @@ import java.util.Arrays;
 final class RecordProjector {
   private final StreamPlan stream;
   private final Operand[] operands;
+  private final Operand[] storedOperands;
+  private final Operand[] computedStrings;
   // Up to this age, and from this event time on, an event is in the range of every input.
   private final long minMaxAge;
   private final long maxMinEventTime;
@@ -23,7 +25,7 @@ final class RecordProjector {
   private long rank;
   private long presentInputs;
 
-  /** An operand, its value in the current record, and masks of the inputs that use it. */
+  /** An operand, its computed value in the current record, and masks of the inputs that use it. */
   private static final class Operand {
     final CompiledExpression expression;
     final FieldType type;
@@ -59,6 +61,12 @@ final class RecordProjector {
     for (int operandIndex : stream.storedOperands) {
       operands[operandIndex].storingInputs = stream.consumerMasks[operandIndex];
     }
+    storedOperands =
+        Arrays.stream(stream.storedOperands).mapToObj(i -> operands[i]).toArray(Operand[]::new);
+    computedStrings =
+        Arrays.stream(operands)
+            .filter(operand -> operand.type == FieldType.STRING && operand.fieldIndex < 0)
+            .toArray(Operand[]::new);
     minMaxAge = Arrays.stream(stream.inputs).mapToLong(Input::maxAge).min().orElseThrow();
     expiredEndTime = stream.computeExpiredEndTime();
     maxMinEventTime =
@@ -91,17 +99,25 @@ final class RecordProjector {
       if (age > operand.maxAge) {
         break;
       }
-      Value value = operand.value;
+      boolean isNull;
+      boolean isTrue;
       if (operand.fieldIndex < 0) {
+        Value value = operand.value;
         operand.expression.evaluate(record, value);
+        if (value.isError()) {
+          return false;
+        }
+        isNull = value.isNull();
+        isTrue = value.getBoolean();
       } else {
-        loadField(record, operand.fieldIndex, value);
+        int tag = record.getTag(operand.fieldIndex);
+        isNull = tag == ValueTag.NULL;
+        isTrue = tag == ValueTag.TRUE;
       }
-      if (value.isError() || (value.isNull() && operand.keepsNulls)) {
+      if (isNull && operand.keepsNulls) {
         return false;
       }
-      inputs &= value.isNull() ? ~operand.valueInputs : -1;
-      inputs &= value.getBoolean() ? -1 : ~operand.conditionInputs;
+      inputs &= ~((isNull ? operand.valueInputs : 0) | (isTrue ? 0 : operand.conditionInputs));
     }
     rank = Updates.computeRank(eventTime, backfill);
     presentInputs = inputs;
@@ -113,31 +129,34 @@ final class RecordProjector {
   }
 
   /** Writes the encoding of {@link Updates}. */
-  void writeUpdate(ByteWriter output) {
+  void writeUpdate(RecordCursor record, ByteWriter output) {
     output.writeVarLong(stream.index);
     output.writeLong(rank);
     int maskEnd = output.getSize() + Math.ceilDiv(stream.inputs.length, Byte.SIZE);
     output.writeLong(presentInputs);
     output.truncate(maskEnd);
-    for (Operand operand : operands) {
-      if ((operand.storingInputs & presentInputs) != 0) {
-        Value value = operand.value;
-        if (operand.type == FieldType.STRING) {
-          output.writeBytes(
-              value.getStringArray(), value.getStringStart(), value.getStringLength());
-        } else {
-          ValueCodec.writeBits(operand.type, value.getLong(), output);
-        }
+    for (Operand operand : storedOperands) {
+      if ((operand.storingInputs & presentInputs) == 0) {
+        continue;
+      }
+      Value value = operand.value;
+      int field = operand.fieldIndex;
+      if (operand.type != FieldType.STRING) {
+        ValueCodec.writeBits(
+            operand.type, field < 0 ? value.getLong() : readFieldBits(record, field), output);
+      } else if (field < 0) {
+        output.writeBytes(value.getStringArray(), value.getStringStart(), value.getStringLength());
+      } else {
+        output.writeBytes(
+            record.getArray(), record.getStringStart(field), record.getStringLength(field));
       }
     }
   }
 
   /** See {@link StreamProjector#releaseStrings}. */
   void releaseStrings() {
-    for (Operand operand : operands) {
-      if (operand.type == FieldType.STRING) {
-        operand.value.setString(Updates.NO_BYTES, 0, 0);
-      }
+    for (Operand operand : computedStrings) {
+      operand.value.setString(Updates.NO_BYTES, 0, 0);
     }
   }
 
@@ -150,15 +169,12 @@ final class RecordProjector {
     return inputs;
   }
 
-  private static void loadField(RecordCursor record, int field, Value value) {
-    switch (record.getTag(field)) {
-      case ValueTag.NULL -> value.setNull();
-      case ValueTag.TRUE -> value.setBoolean(true);
-      case ValueTag.DOUBLE -> value.setDouble(record.getDouble(field));
-      case ValueTag.STRING ->
-          value.setString(
-              record.getArray(), record.getStringStart(field), record.getStringLength(field));
-      default -> value.setLong(record.getLong(field));
-    }
+  /** Returns the bits that a {@link Value} of the field would have. */
+  private static long readFieldBits(RecordCursor record, int field) {
+    return switch (record.getTag(field)) {
+      case ValueTag.TRUE -> 1;
+      case ValueTag.DOUBLE -> Double.doubleToLongBits(record.getDouble(field));
+      default -> record.getLong(field);
+    };
   }
 }

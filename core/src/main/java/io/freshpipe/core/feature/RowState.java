@@ -65,11 +65,11 @@ public final class RowState {
   @SuppressWarnings("UnusedVariable")
   private long prefetchChecksum;
 
-  RowState(ViewProgram program) {
+  /** {@code plans} are the program's sections, or its {@link ViewProgram#answerSections}. */
+  RowState(ViewProgram program, List<ViewProgram.SectionPlan> plans) {
     this.program = program;
-    plans = program.sections;
-    sections =
-        program.sections.stream().map(plan -> plan.factory().get()).toArray(RowSection[]::new);
+    this.plans = plans;
+    sections = plans.stream().map(plan -> plan.factory().get()).toArray(RowSection[]::new);
     maxAges = program.sectionMaxAges;
     cappedIndexes = program.cappedSectionIndexes;
     featureCount = program.features.size();

@@ -7,6 +7,7 @@ import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.ValueTag;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The scratch space in which one thread decodes, updates, encodes and evaluates rows. */
 public final class RowWorkspace {
@@ -24,6 +25,7 @@ public final class RowWorkspace {
   private byte[] updateBuffer = new byte[0];
   private final ByteReader reader = new ByteReader(buffer);
   private RowState row;
+  private @Nullable RowState answerRow;
   private boolean hasHeldLargeRow;
 
   RowWorkspace(ViewProgram program) {
@@ -32,7 +34,7 @@ public final class RowWorkspace {
     decoded = new Updates[program.streams.length];
     Arrays.setAll(decoded, i -> new Updates(program.streams[i], BucketTargets.CAPACITY));
     decodedCounts = new int[decoded.length];
-    row = new RowState(program);
+    row = new RowState(program, program.sections);
   }
 
   /** Returns an array of at least {@code length} bytes, which is valid until the next call. */
@@ -67,11 +69,33 @@ public final class RowWorkspace {
     hasHeldLargeRow |= row.wasEverLarge() || array.length > RowState.LARGE_ROW_BYTES;
     if (row.getPeakBytes() > RowState.LARGE_ROW_BYTES) {
       // Sections keep their memory, and each could keep that of another large row.
-      row = new RowState(program);
+      row = new RowState(program, program.sections);
     }
     row.load(array, start, stateLength, evictionTime, maxRowBytes);
     addUpdates(row, array, start + stateLength, dataLength - stateLength);
     return row;
+  }
+
+  /**
+   * Like {@link #decodeRow}, for a row that is only given to {@link #writeAnswer}, with {@code
+   * evaluatedAt}. Returns null for a large or oversized row, which needs {@link #decodeRow}.
+   */
+  public @Nullable RowState tryDecodeForAnswer(
+      byte[] array,
+      int start,
+      int stateLength,
+      int dataLength,
+      long evaluatedAt,
+      long maxRowBytes) {
+    if (array.length > RowState.LARGE_ROW_BYTES) {
+      return null;
+    }
+    RowState target = answerRow == null ? new RowState(program, program.answerSections) : answerRow;
+    target.load(array, start, stateLength, evaluatedAt, maxRowBytes);
+    addUpdates(target, array, start + stateLength, dataLength - stateLength);
+    target.decodeAllSections();
+    answerRow = target.wasEverLarge() || target.isOversized(evaluatedAt) ? null : target;
+    return answerRow;
   }
 
   /** Makes {@code decoded} independent of this workspace, so that the caller can keep it. */
@@ -79,7 +103,7 @@ public final class RowWorkspace {
   public void detachRow(RowState decoded) {
     decoded.decodeAllSections();
     decoded.releaseSpareMemory();
-    row = decoded == row ? new RowState(program) : row;
+    row = decoded == row ? new RowState(program, program.sections) : row;
   }
 
   /** Removes a row's expired entries, and returns the cost of decoding the rest, in bytes. */

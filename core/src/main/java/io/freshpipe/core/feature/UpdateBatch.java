@@ -94,6 +94,10 @@ public final class UpdateBatch {
   ByteWriter beginUpdate(byte[] keyArray, int keyStart, int keyLength) {
     int last = runCount - 1;
     if (last < 0
+        // Most keys differ from the previous one in their last byte.
+        || (keyLength > 0
+            && (getKeyLength(last) != keyLength
+                || getArray()[getUpdatesStart(last) - 1] != keyArray[keyStart + keyLength - 1]))
         || !Arrays.equals(
             getArray(),
             getKeyStart(last),

@@ -42,6 +42,7 @@ final class ViewPlanner {
   private final Map<SectionKey, Integer> sectionIndexes = new HashMap<>();
   private final Map<CountKey, Integer> countSectionIndexes = new HashMap<>();
   private final Map<Integer, BucketLayout> layoutsBySection = new HashMap<>();
+  private final Map<Integer, Map<Window, Supplier<RowSection>>> answerFactories = new HashMap<>();
 
   /** Identifies a shared section: a distinct counter, or with a null input a bucket series. */
   private record SectionKey(int streamId, long resolutionMillis, @Nullable Input input) {}
@@ -164,6 +165,25 @@ final class ViewPlanner {
         .toArray(StreamPlan[]::new);
   }
 
+  /** A section has an {@link AnswerSection} if all of its features have one window. */
+  List<SectionPlan> planAnswerSections() {
+    List<SectionPlan> plans = new ArrayList<>(sections);
+    answerFactories.forEach(
+        (index, factoriesByWindow) -> {
+          if (factoriesByWindow.size() == 1) {
+            plans.set(
+                index,
+                new SectionPlan(
+                    plans.get(index).maxAge(), factoriesByWindow.values().iterator().next()));
+          }
+        });
+    return List.copyOf(plans);
+  }
+
+  private void addAnswerFactory(int sectionIndex, Window window, Supplier<RowSection> factory) {
+    answerFactories.computeIfAbsent(sectionIndex, _ -> new HashMap<>()).put(window, factory);
+  }
+
   private FeaturePlan planFeature(int featureIndex, Feature feature) {
     StreamPlanner stream = streams.computeIfAbsent(feature.streamId(), this::createStreamPlanner);
     Input input = stream.addInput(feature);
@@ -190,6 +210,7 @@ final class ViewPlanner {
             sectionIndexes.computeIfAbsent(
                 new SectionKey(feature.streamId(), feature.resolutionMillis(), input),
                 _ -> addSection(stream, window, () -> new DistinctCounter(input, window)));
+        addAnswerFactory(index, window, () -> new DistinctAnswer(input, window));
         yield new FeaturePlan.Distinct(index, window);
       }
       case QUANTILE ->

@@ -17,6 +17,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,6 +45,10 @@ public final class ViewProgram {
 
   final StreamPlan[] streams;
   final List<SectionPlan> sections;
+
+  /** The {@link #sections}, with an {@link AnswerSection} in place of each one that has one. */
+  final List<SectionPlan> answerSections;
+
   final List<FeaturePlan.TotalPlan> totals;
   final List<FeaturePlan> features;
   final List<FeaturePlan.ExtensionPlan> extensions;
@@ -62,6 +67,8 @@ public final class ViewProgram {
   // Holds as many workspaces as threads have used the program at once.
   // It has no lock, since the event loop must not wait for a descheduled worker.
   private final Deque<RowWorkspace> idleWorkspaces = new ConcurrentLinkedDeque<>();
+  // One more, which takes no allocation to release.
+  private final AtomicReference<@Nullable RowWorkspace> lastWorkspace = new AtomicReference<>();
 
   @SuppressWarnings("ThreadLocalUsage") // A projector belongs to one program.
   private final ThreadLocal<Projector> threadProjector =
@@ -79,6 +86,7 @@ public final class ViewProgram {
     this.definition = definition;
     streams = planner.createStreamPlans();
     sections = List.copyOf(planner.sections);
+    answerSections = planner.planAnswerSections();
     sectionMaxAges = sections.stream().mapToLong(SectionPlan::maxAge).toArray();
     totals = List.copyOf(planner.totals);
     features = List.of(planner.features);
@@ -346,7 +354,8 @@ public final class ViewProgram {
   }
 
   public RowWorkspace acquireWorkspace() {
-    RowWorkspace workspace = idleWorkspaces.pollLast();
+    RowWorkspace workspace = lastWorkspace.getAndSet(null);
+    workspace = workspace == null ? idleWorkspaces.pollLast() : workspace;
     return workspace == null ? new RowWorkspace(this) : workspace;
   }
 
@@ -368,7 +377,7 @@ public final class ViewProgram {
   }
 
   public void releaseWorkspace(RowWorkspace workspace) {
-    if (workspace.isReusable()) {
+    if (workspace.isReusable() && !lastWorkspace.compareAndSet(null, workspace)) {
       idleWorkspaces.addLast(workspace);
     }
   }

@@ -23,6 +23,8 @@ public final class ViewProjection {
   private final RecordCursor cursor = new RecordCursor();
   // The offset of the record at the cursor.
   private long cursorOffset;
+  private @Nullable Thread projectorThread;
+  private @Nullable Projector threadProjector;
   private long inputCount;
   private long failedEventCount;
   private long evictionTime = Long.MIN_VALUE;
@@ -99,7 +101,7 @@ public final class ViewProjection {
 
   public void projectRecord(
       RecordCursor record, long offset, boolean backfill, UpdateBatch output) {
-    Projector projector = program.getThreadProjector();
+    Projector projector = getProjector();
     projector.setEvictionTime(evictionTime);
     long previousCount = projector.getFailedEventCount();
     FieldValues fields =
@@ -118,6 +120,15 @@ public final class ViewProjection {
     failedEventCount += projector.getFailedEventCount() - previousCount;
     output.endRecord(offset);
     reportFirstFailure();
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private Projector getProjector() {
+    if (threadProjector == null || projectorThread != Thread.currentThread()) {
+      projectorThread = Thread.currentThread();
+      threadProjector = program.getThreadProjector();
+    }
+    return threadProjector;
   }
 
   /** Returns the number of inputs that {@link #projectRecords} has projected. */

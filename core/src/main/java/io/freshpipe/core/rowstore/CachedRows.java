@@ -15,6 +15,9 @@ import io.freshpipe.core.feature.ViewProgram;
  * answers. See journal/row-store.md.
  */
 final class CachedRows implements AutoCloseable {
+  /** In place of the time of an answer, it opens a row for any use. */
+  static final long ANY_TIME = Long.MIN_VALUE;
+
   private static final int MIN_PENDING_BYTES = 384;
   private static final int PENDING_SHARE_DIVISOR = 3;
   private static final int APPEND_SPARE_BYTES = 192;
@@ -67,11 +70,16 @@ final class CachedRows implements AutoCloseable {
         : table.getDataLength(location);
   }
 
-  long prefetchSlot(int hash) {
-    return table.prefetchSlot(hash);
+  RowIndex getIndex() {
+    return table.getIndex();
   }
 
   RowState openRow(int location, long evictionTime, RowWorkspace workspace) {
+    return openRow(location, evictionTime, ANY_TIME, workspace);
+  }
+
+  /** See {@link RowStore#openRowForAnswer}. */
+  RowState openRow(int location, long evictionTime, long evaluatedAt, RowWorkspace workspace) {
     int stateLength = table.getStateLength(location);
     if (HeapRows.isHeapRowId(stateLength)) {
       RowState row = heapRows.getRow(stateLength);
@@ -81,8 +89,14 @@ final class CachedRows implements AutoCloseable {
     int dataLength = table.getDataLength(location);
     byte[] data = workspace.getBuffer(dataLength);
     table.copyData(location, data);
-    return workspace.decodeRow(
-        data, 0, stateLength, dataLength, evictionTime, memory.getMaxRowBytes());
+    long maxBytes = memory.getMaxRowBytes();
+    RowState row =
+        evaluatedAt == ANY_TIME
+            ? null
+            : workspace.tryDecodeForAnswer(data, 0, stateLength, dataLength, evaluatedAt, maxBytes);
+    return row != null
+        ? row
+        : workspace.decodeRow(data, 0, stateLength, dataLength, evictionTime, maxBytes);
   }
 
   /** See {@link RowState#prefetchSections}. */

@@ -243,6 +243,8 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     int hash = RowTable.hashKey(key, 0, key.length);
     prefetchChecksum =
         chains.prefetchSlot(hash) + cache.prefetchSlots(hash) + base.prefetchSlot(hash);
+    prefetchChecksum +=
+        chains.prefetchKeyNode(hash) + (cache.mayHaveRow(hash) ? 0 : base.prefetchRow(hash));
     flushKey(hash);
     List<Prefix> prefixes = listPrefixes(hash, key, offset);
     if (cache.hasRowWithin(hash, key, prefixes)) {
@@ -280,10 +282,16 @@ public final class LayeredRows implements RowStore, AutoCloseable {
 
   @Override
   public RowState openRow(byte[] key, long offset, RowWorkspace workspace) {
+    return openRowForAnswer(key, offset, CachedRows.ANY_TIME, workspace);
+  }
+
+  @Override
+  public RowState openRowForAnswer(
+      byte[] key, long offset, long evaluatedAt, RowWorkspace workspace) {
     int hash = RowTable.hashKey(key, 0, key.length);
     flushKey(hash);
     List<Prefix> prefixes = listPrefixes(hash, key, offset);
-    RowState row = cache.findRow(hash, key, prefixes, evictionTime, workspace);
+    RowState row = cache.findRow(hash, key, prefixes, evictionTime, evaluatedAt, workspace);
     if (row != null) {
       return row;
     }
@@ -301,15 +309,29 @@ public final class LayeredRows implements RowStore, AutoCloseable {
       prefix.getRange(0).copyTo(cursor.array, cursor.dataStart + cursor.dataLength);
       cursor.dataLength += prefix.endByte();
     }
-    row = cursor.decodeRow(workspace, evictionTime, memory);
-    int updateBytes = cursor.dataLength - cursor.stateLength;
 
-    // A short encoding can hold many equal buckets, so only the decoded size shows a large row.
-    row.decodeAllSections();
+    int updateBytes = cursor.dataLength - cursor.stateLength;
     boolean isFoldDue =
         updateBytes > MAX_UNCACHED_UPDATE_BYTES
             && CachedRows.isFoldDue(cursor.stateLength, cursor.stateLength + updateBytes);
     boolean isHot = updateBytes > MAX_UNCACHED_UPDATE_BYTES && cache.recordFold(hash, evictionTime);
+    if (!isFoldDue && !isHot && evaluatedAt != CachedRows.ANY_TIME) {
+      row =
+          workspace.tryDecodeForAnswer(
+              cursor.array,
+              cursor.dataStart,
+              cursor.stateLength,
+              cursor.dataLength,
+              evaluatedAt,
+              memory.getMaxRowBytes());
+      if (row != null) {
+        return row;
+      }
+    }
+
+    row = cursor.decodeRow(workspace, evictionTime, memory);
+    // A short encoding can hold many equal buckets, so only the decoded size shows a large row.
+    row.decodeAllSections();
     if ((isFoldDue || isHot || row.wasEverLarge())
         && memory.getHeapFraction() < 1
         && !cache.hasRow(hash, key)) {

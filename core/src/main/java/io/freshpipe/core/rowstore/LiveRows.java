@@ -174,9 +174,15 @@ public final class LiveRows implements RowStore, AutoCloseable {
 
   @Override
   public RowState openRow(byte[] key, long offset, RowWorkspace workspace) {
+    return openRowForAnswer(key, offset, CachedRows.ANY_TIME, workspace);
+  }
+
+  @Override
+  public RowState openRowForAnswer(
+      byte[] key, long offset, long evaluatedAt, RowWorkspace workspace) {
     return pastRows.hasRow(key, offset) && !rows.prepareRow(key, offset, () -> {})
         ? pastRows.openRow(key, offset, workspace)
-        : rows.openRow(key, offset, workspace);
+        : rows.openRowForAnswer(key, offset, evaluatedAt, workspace);
   }
 
   /** A repeated read may also get the values of unused features. */

@@ -23,6 +23,8 @@ final class PagePool implements AutoCloseable {
   /** The size of nearly all pages. */
   static final int STANDARD_PAGE_BYTES = 64 << 10;
 
+  static final int CACHE_LINE_BYTES = 64;
+
   private static final long ALIGNMENT_BYTES = 64;
   private static final long SYSTEM_PAGE_BYTES = 4096;
   private static final int COLLECTED_PAGES_PER_ALLOCATION = 256;
@@ -68,14 +70,13 @@ final class PagePool implements AutoCloseable {
 
   /**
    * Returns a value whose loads bring {@code count} addresses into the CPU's cache, each with the
-   * next cache line if that is in the same page of the operating system.
+   * byte {@code distance} after it if that is in the same page of the operating system.
    */
-  long prefetchAddresses(long[] addresses, int count) {
+  long prefetchAddresses(long[] addresses, int count, int distance) {
     long checksum = 0;
     for (int i = 0; i < count; i++) {
-      long nextLine =
-          Math.min(addresses[i] + ALIGNMENT_BYTES, addresses[i] | (SYSTEM_PAGE_BYTES - 1));
-      checksum += addressSpace.get(JAVA_BYTE, addresses[i]) ^ addressSpace.get(JAVA_BYTE, nextLine);
+      long last = Math.min(addresses[i] + distance, addresses[i] | (SYSTEM_PAGE_BYTES - 1));
+      checksum += addressSpace.get(JAVA_BYTE, addresses[i]) ^ addressSpace.get(JAVA_BYTE, last);
     }
     return checksum;
   }

@@ -19,6 +19,8 @@ final class PagedBuffer {
   private static final int PAGE_BYTES = PagePool.STANDARD_PAGE_BYTES;
   private static final int PAGE_BITS = Integer.numberOfTrailingZeros(PAGE_BYTES);
 
+  private static final int MAX_PREFETCHED_BYTES = 1 << 10;
+
   private final RowMemory memory;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final MemorySegment addressSpace;
@@ -73,6 +75,14 @@ final class PagedBuffer {
   }
 
   void writeBytes(long position, byte[] source, int start, int length) {
+    if (length > 0 && length <= countBytesToPageEnd(position)) {
+      MemorySegment.copy(source, start, addressSpace, JAVA_BYTE, getAddress(position), length);
+    } else {
+      writeAcrossPages(position, source, start, length);
+    }
+  }
+
+  private void writeAcrossPages(long position, byte[] source, int start, int length) {
     for (int copied = 0; copied < length; ) {
       int count = Math.min(length - copied, countBytesToPageEnd(position + copied));
       MemorySegment.copy(
@@ -97,6 +107,12 @@ final class PagedBuffer {
 
   /** Compares {@code length} bytes with those of {@code array}, as unsigned numbers. */
   int compareBytes(long position, byte[] array, int start, int length) {
+    return length > 0 && length <= countBytesToPageEnd(position)
+        ? KeyBytes.compare(addressSpace, getAddress(position), array, start, length)
+        : compareAcrossPages(position, array, start, length);
+  }
+
+  private int compareAcrossPages(long position, byte[] array, int start, int length) {
     for (int compared = 0; compared < length; ) {
       int count = Math.min(length - compared, countBytesToPageEnd(position + compared));
       int order =
@@ -108,6 +124,17 @@ final class PagedBuffer {
       compared += count;
     }
     return 0;
+  }
+
+  /** Returns a value whose loads bring the start of {@code length} bytes into the CPU's cache. */
+  long prefetchBytes(long position, int length) {
+    long address = getAddress(position);
+    int count = Math.min(Math.min(length, MAX_PREFETCHED_BYTES), countBytesToPageEnd(position));
+    long checksum = addressSpace.get(JAVA_BYTE, address + count - 1);
+    for (int i = 0; i < count; i += PagePool.CACHE_LINE_BYTES) {
+      checksum += addressSpace.get(JAVA_BYTE, address + i);
+    }
+    return checksum;
   }
 
   /** Returns the value at {@code position}, which must be a multiple of 4. */
@@ -146,10 +173,15 @@ final class PagedBuffer {
 
   long getAddress(long position) {
     Objects.checkIndex(position, capacity);
-    int pageIndex =
-        position >= PAGE_BYTES
-            ? (int) (position >>> PAGE_BITS) + PAGE_BITS - FIRST_PAGE_BITS
-            : Long.SIZE - Long.numberOfLeadingZeros(position >>> FIRST_PAGE_BITS);
+    if (position < PAGE_BYTES) {
+      return getSmallPageAddress(position);
+    }
+    int pageIndex = (int) (position >>> PAGE_BITS) + PAGE_BITS - FIRST_PAGE_BITS;
+    return PagePool.extractAddress(pageDescriptors[pageIndex]) + (position & (PAGE_BYTES - 1));
+  }
+
+  private long getSmallPageAddress(long position) {
+    int pageIndex = Long.SIZE - Long.numberOfLeadingZeros(position >>> FIRST_PAGE_BITS);
     return PagePool.extractAddress(pageDescriptors[pageIndex])
         + (position & (computePageBytes(position) - 1));
   }
@@ -161,6 +193,8 @@ final class PagedBuffer {
 
   /** Returns the size of the page at {@code position}. It starts at a multiple of that size. */
   private static int computePageBytes(long position) {
-    return (int) Math.min(Long.highestOneBit(position | (1 << FIRST_PAGE_BITS)), PAGE_BYTES);
+    return position >= PAGE_BYTES
+        ? PAGE_BYTES
+        : Integer.highestOneBit((int) position | (1 << FIRST_PAGE_BITS));
   }
 }

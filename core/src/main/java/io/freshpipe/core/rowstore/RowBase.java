@@ -165,6 +165,11 @@ public final class RowBase implements AutoCloseable {
     return locator == null ? 0 : locator.prefetchSlot(hash);
   }
 
+  /** See {@link RowLocator#prefetchRow}. */
+  long prefetchRow(int hash) {
+    return locator == null || image == null ? 0 : locator.prefetchRow(hash, image);
+  }
+
   private Extent findBlock(byte[] key) {
     BlockTable blocks = Objects.requireNonNull(leaves);
     int block = blocks.findBlock(key);

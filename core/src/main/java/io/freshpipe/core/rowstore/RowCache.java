@@ -25,6 +25,9 @@ final class RowCache {
   private final RowMemory memory;
   private CachedRows young;
   private CachedRows old;
+  // Those of the generations. They reject most keys without the cache misses of the rest.
+  private RowIndex youngIndex;
+  private RowIndex oldIndex;
   private boolean areOldRowsExpiring;
   // Chains that are in the base by now, and that the rows of the old generation may still lack.
   private @Nullable UpdateChains mergedChains;
@@ -34,16 +37,24 @@ final class RowCache {
     this.memory = memory;
     young = new CachedRows(program, memory);
     old = new CachedRows(program, memory);
+    youngIndex = young.getIndex();
+    oldIndex = old.getIndex();
   }
 
   /** Returns a value whose loads bring a key's index slots into the CPU's cache. */
   long prefetchSlots(int hash) {
-    return young.prefetchSlot(hash) + old.prefetchSlot(hash);
+    return youngIndex.loadFirstSlot(hash) + oldIndex.loadFirstSlot(hash);
   }
 
   boolean hasRow(int hash, byte[] key) {
-    return young.findRow(hash, key, 0, key.length) != NO_LOCATION
-        || old.findRow(hash, key, 0, key.length) != NO_LOCATION;
+    return mayHaveRow(hash)
+        && (young.findRow(hash, key, 0, key.length) != NO_LOCATION
+            || old.findRow(hash, key, 0, key.length) != NO_LOCATION);
+  }
+
+  boolean mayHaveRow(int hash) {
+    return youngIndex.findLocation(hash, 0) != NO_LOCATION
+        || oldIndex.findLocation(hash, 0) != NO_LOCATION;
   }
 
   long getRowBytes(int hash, byte[] key) {
@@ -52,7 +63,7 @@ final class RowCache {
 
   /** Returns whether a row is cached, and has no update beyond {@code prefixes}. */
   boolean hasRowWithin(int hash, byte[] key, List<Prefix> prefixes) {
-    return isWithin(prefixes) && hasRow(hash, key);
+    return hasRow(hash, key) && isWithin(prefixes);
   }
 
   /**
@@ -60,14 +71,23 @@ final class RowCache {
    * #hasRowWithin}.
    */
   @Nullable RowState findRow(
-      int hash, byte[] key, List<Prefix> prefixes, long evictionTime, RowWorkspace workspace) {
+      int hash,
+      byte[] key,
+      List<Prefix> prefixes,
+      long evictionTime,
+      long evaluatedAt,
+      RowWorkspace workspace) {
     int location =
-        isWithin(prefixes) ? refreshRow(hash, key, prefixes, evictionTime, workspace) : NO_LOCATION;
+        mayHaveRow(hash) && isWithin(prefixes)
+            ? refreshRow(hash, key, prefixes, evictionTime, workspace)
+            : NO_LOCATION;
     if (location == NO_LOCATION) {
       return null;
     }
-    RowState row = young.openRow(location, evictionTime, workspace);
-    if (young.isPacked(location) && recordFold(hash, evictionTime)) {
+    boolean isHot = young.isPacked(location) && recordFold(hash, evictionTime);
+    RowState row =
+        young.openRow(location, evictionTime, isHot ? CachedRows.ANY_TIME : evaluatedAt, workspace);
+    if (isHot) {
       young.keepDecoded(location, row, workspace);
     }
     return row;
@@ -99,7 +119,9 @@ final class RowCache {
   void evictOldRows() {
     closeOldRows();
     old = young;
+    oldIndex = youngIndex;
     young = new CachedRows(program, memory);
+    youngIndex = young.getIndex();
   }
 
   /** Marks all rows for {@link #evictExpiredRows}, until their next use. */
@@ -123,6 +145,7 @@ final class RowCache {
     if (areOldRowsExpiring) {
       closeOldRows();
       old = new CachedRows(program, memory);
+      oldIndex = old.getIndex();
     }
   }
 

@@ -66,6 +66,20 @@ final class RowLocator implements AutoCloseable {
     return slots.getInt(getFirstSlot(hash));
   }
 
+  /** Returns a value whose loads bring the row that a key probably has into the CPU's cache. */
+  long prefetchRow(int hash, PagedBuffer image) {
+    int entry;
+    for (long slot = getFirstSlot(hash);
+        (entry = slots.getInt(slot)) != 0;
+        slot = getNextSlot(slot)) {
+      int length = entry & MAX_LENGTH;
+      if (entry - length == hash << Character.SIZE) {
+        return image.prefetchBytes(slots.getInt(slot + Integer.BYTES), length);
+      }
+    }
+    return 0;
+  }
+
   long getMemoryBytes() {
     return slots.getCapacity();
   }

@@ -50,6 +50,12 @@ public interface RowStore {
    */
   RowState openRow(byte[] key, long offset, RowWorkspace workspace);
 
+  /** Like {@link #openRow}, for a row that is only evaluated, at {@code evaluatedAt}. */
+  default RowState openRowForAnswer(
+      byte[] key, long offset, long evaluatedAt, RowWorkspace workspace) {
+    return openRow(key, offset, workspace);
+  }
+
   /**
    * Writes one {@link ValueTag} value for each feature of a prepared row. Returns false instead if
    * the row {@link RowState#isOversized is oversized}.
@@ -72,7 +78,7 @@ public interface RowStore {
           "evaluatedAt " + evaluatedAt + " is before the eviction time " + getEvictionTime());
     }
     RowWorkspace workspace = getProgram().acquireWorkspace();
-    RowState row = openRow(key, offset, workspace);
+    RowState row = openRowForAnswer(key, offset, evaluatedAt, workspace);
     boolean isReadable = !row.isOversized(evaluatedAt);
     if (isReadable) {
       workspace.writeAnswer(row, evaluatedAt, isFeatureUsed, output);

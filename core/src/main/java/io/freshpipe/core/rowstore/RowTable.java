@@ -28,18 +28,19 @@ final class RowTable {
 
   private final RowIndex index = new RowIndex();
   private final SlotAllocator slots;
+  private final MemorySegment addressSpace;
 
   RowTable(RowMemory memory) {
     slots = new SlotAllocator(memory);
+    addressSpace = memory.getPool().getAddressSpace();
   }
 
   static int hashKey(byte[] array, int keyStart, int keyLength) {
     return HASHER.hashBytesToInt(array, keyStart, keyLength);
   }
 
-  /** See {@link RowIndex#loadFirstSlot}. */
-  long prefetchSlot(int hash) {
-    return index.loadFirstSlot(hash);
+  RowIndex getIndex() {
+    return index;
   }
 
   /** Returns the key's location, or {@link RowIndex#NO_LOCATION}. */
@@ -63,14 +64,15 @@ final class RowTable {
       int start,
       int length) {
     int location = slots.allocateSlot(HEADER_BYTES + keyLength + length);
-    MemorySegment segment = slots.getSegment(location);
-    long offset = slots.getOffset(location);
-    segment.set(JAVA_INT_UNALIGNED, offset + HASH, hash);
-    segment.set(JAVA_INT_UNALIGNED, offset + KEY_LENGTH, keyLength);
-    segment.set(JAVA_INT_UNALIGNED, offset + STATE_LENGTH, stateLength);
-    segment.set(JAVA_INT_UNALIGNED, offset + DATA_LENGTH, length);
-    MemorySegment.copy(keyArray, keyStart, segment, JAVA_BYTE, offset + HEADER_BYTES, keyLength);
-    MemorySegment.copy(array, start, segment, JAVA_BYTE, offset + HEADER_BYTES + keyLength, length);
+    long offset = slots.getAddress(location);
+    addressSpace.set(JAVA_INT_UNALIGNED, offset + HASH, hash);
+    addressSpace.set(JAVA_INT_UNALIGNED, offset + KEY_LENGTH, keyLength);
+    addressSpace.set(JAVA_INT_UNALIGNED, offset + STATE_LENGTH, stateLength);
+    addressSpace.set(JAVA_INT_UNALIGNED, offset + DATA_LENGTH, length);
+    MemorySegment.copy(
+        keyArray, keyStart, addressSpace, JAVA_BYTE, offset + HEADER_BYTES, keyLength);
+    MemorySegment.copy(
+        array, start, addressSpace, JAVA_BYTE, offset + HEADER_BYTES + keyLength, length);
     index.addLocation(hash, location);
     return location;
   }
@@ -165,8 +167,8 @@ final class RowTable {
     if (getField(location, KEY_LENGTH) != keyLength) {
       return false;
     }
-    long offset = slots.getOffset(location) + HEADER_BYTES;
-    return KeyBytes.compare(slots.getSegment(location), offset, array, keyStart, keyLength) == 0;
+    long offset = slots.getAddress(location) + HEADER_BYTES;
+    return KeyBytes.compare(addressSpace, offset, array, keyStart, keyLength) == 0;
   }
 
   private int getDataStart(int location) {
@@ -174,20 +176,20 @@ final class RowTable {
   }
 
   private int getField(int location, int field) {
-    return slots.getSegment(location).get(JAVA_INT_UNALIGNED, slots.getOffset(location) + field);
+    return addressSpace.get(JAVA_INT_UNALIGNED, slots.getAddress(location) + field);
   }
 
   private void setField(int location, int field, int value) {
-    slots.getSegment(location).set(JAVA_INT_UNALIGNED, slots.getOffset(location) + field, value);
+    addressSpace.set(JAVA_INT_UNALIGNED, slots.getAddress(location) + field, value);
   }
 
   private void copyIntoSlot(byte[] array, int start, int length, int location, int position) {
-    long offset = slots.getOffset(location) + position;
-    MemorySegment.copy(array, start, slots.getSegment(location), JAVA_BYTE, offset, length);
+    long offset = slots.getAddress(location) + position;
+    MemorySegment.copy(array, start, addressSpace, JAVA_BYTE, offset, length);
   }
 
   private void copyFromSlot(int location, int position, byte[] array, int length) {
-    long offset = slots.getOffset(location) + position;
-    MemorySegment.copy(slots.getSegment(location), JAVA_BYTE, offset, array, 0, length);
+    long offset = slots.getAddress(location) + position;
+    MemorySegment.copy(addressSpace, JAVA_BYTE, offset, array, 0, length);
   }
 }

@@ -53,6 +53,8 @@ final class SlotAllocator {
   private final RowMemory memory;
   private final ArrayDeque<Integer> freePageIds = new ArrayDeque<>(0);
   private @Nullable Page[] pages = new Page[0];
+  // Each page's address and slot size, which spares an access the cache misses of its Page.
+  private long[] pageLayouts = new long[0];
   private @Nullable Page[] lastPagesByClass = new Page[0];
   private int highestPageId;
   private long pageBytes;
@@ -103,20 +105,19 @@ final class SlotAllocator {
   }
 
   void copySlot(int source, int target, int byteCount) {
+    MemorySegment addressSpace = memory.getPool().getAddressSpace();
     MemorySegment.copy(
-        getSegment(source), getOffset(source), getSegment(target), getOffset(target), byteCount);
+        addressSpace, getAddress(source), addressSpace, getAddress(target), byteCount);
   }
 
-  MemorySegment getSegment(int location) {
-    return getPage(location).segment;
-  }
-
-  long getOffset(int location) {
-    return (long) (location & SLOT_NUMBER_MASK) * getSlotBytes(location);
+  /** Returns a slot's offset in {@link PagePool#getAddressSpace}. */
+  long getAddress(int location) {
+    return pageLayouts[2 * (location >>> SLOT_NUMBER_BITS)]
+        + (long) (location & SLOT_NUMBER_MASK) * getSlotBytes(location);
   }
 
   int getSlotBytes(int location) {
-    return getPage(location).slotBytes;
+    return (int) pageLayouts[2 * (location >>> SLOT_NUMBER_BITS) + 1];
   }
 
   long getPageBytes() {
@@ -135,11 +136,8 @@ final class SlotAllocator {
           pageBytes);
     }
     pages = new Page[0];
+    pageLayouts = new long[0];
     pageBytes = 0;
-  }
-
-  private Page getPage(int location) {
-    return Objects.requireNonNull(pages[location >>> SLOT_NUMBER_BITS]);
   }
 
   /** Adds a page in proportion to its class's size, so that a table of few rows stays small. */
@@ -153,9 +151,12 @@ final class SlotAllocator {
     int id = freePageIds.isEmpty() ? ++highestPageId : freePageIds.removeLast();
     if (id >= pages.length) {
       pages = Arrays.copyOf(pages, 2 * id);
+      pageLayouts = Arrays.copyOf(pageLayouts, 2 * pages.length);
     }
     Page page = new Page(id, segment, slotBytes, previous);
     pages[id] = page;
+    pageLayouts[2 * id] = segment.address();
+    pageLayouts[2 * id + 1] = slotBytes;
     pageBytes += byteCount;
     return page;
   }

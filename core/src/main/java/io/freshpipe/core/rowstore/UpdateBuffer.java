@@ -12,6 +12,9 @@ final class UpdateBuffer {
   private static final int MAX_RUN_COUNT = 128;
   private static final int FILTER_WORD_COUNT = 128;
 
+  /** Covers a typical key node, or a typical update. */
+  private static final int PREFETCHED_BYTES = 36;
+
   private final UpdateBatch updates = new UpdateBatch();
   // For each run. The first runCount elements are in use.
   private final LayeredRows[] targets = new LayeredRows[MAX_RUN_COUNT];
@@ -104,11 +107,11 @@ final class UpdateBuffer {
       addressCount += addresses[addressCount] == 0 ? 0 : 1;
     }
     PagePool pool = targets[0].getMemory().getPool();
-    prefetchChecksum += pool.prefetchAddresses(addresses, addressCount);
+    prefetchChecksum += pool.prefetchAddresses(addresses, addressCount, PREFETCHED_BYTES);
     for (int i = 0; i < addressCount; i++) {
       addresses[i] = targets[addressRuns[i]].getNewestChains().findEndAddress(addresses[i]);
     }
-    prefetchChecksum += pool.prefetchAddresses(addresses, addressCount);
+    prefetchChecksum += pool.prefetchAddresses(addresses, addressCount, PREFETCHED_BYTES);
   }
 
   private static int computeFilterIndex(int hash) {

@@ -187,6 +187,12 @@ final class UpdateChains {
     return keyNode == NO_NODE ? 0 : nodes.getAddress(keyNode);
   }
 
+  /** Returns a value whose load brings the node that a key probably has into the CPU's cache. */
+  long prefetchKeyNode(int hash) {
+    long address = findKeyAddress(hash);
+    return address == 0 ? 0 : nodes.getIntAt(address);
+  }
+
   /** Returns the address of a chain's last byte, given a result of {@link #findKeyAddress}. */
   long findEndAddress(long keyAddress) {
     return nodes.getAddress(nodes.getIntAt(keyAddress + FREE_START) - 1);
@@ -283,7 +289,8 @@ final class UpdateChains {
     int count = addresses.length;
     Arrays.setAll(addresses, i -> nodes.getAddress(chains.get(i).updates().head()));
     for (int depth = 0; depth < PREFETCHED_NODE_COUNT && count > 0; depth++) {
-      prefetchChecksum = memory.getPool().prefetchAddresses(addresses, count);
+      prefetchChecksum =
+          memory.getPool().prefetchAddresses(addresses, count, PagePool.CACHE_LINE_BYTES);
       int previousCount = count;
       count = 0;
       for (int i = 0; i < previousCount; i++) {

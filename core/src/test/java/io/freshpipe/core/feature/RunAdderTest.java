@@ -36,7 +36,7 @@ class RunAdderTest {
   }
 
   private static RowState createEmptyRow(ViewProgram program) {
-    RowState row = new RowState(program);
+    RowState row = new RowState(program, program.sections);
     row.load(new byte[0], 0, 0, TestView.NOW, 1L << 30);
     return row;
   }

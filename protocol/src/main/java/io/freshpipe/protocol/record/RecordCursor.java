@@ -173,22 +173,14 @@ public final class RecordCursor implements StoredFields {
 
   @Override
   public int getFieldCount() {
-    while (body.hasRemaining()) {
-      decodeField();
-    }
+    decodeFields(Integer.MAX_VALUE);
     return decodedFieldCount;
   }
 
   /** Returns a field's {@link ValueTag}. */
   @Override
   public int getTag(int fieldIndex) {
-    while (fieldIndex >= decodedFieldCount) {
-      if (!body.hasRemaining()) {
-        return ValueTag.NULL;
-      }
-      decodeField();
-    }
-    return tags[fieldIndex];
+    return fieldIndex < decodedFieldCount ? tags[fieldIndex] : decodeFields(fieldIndex);
   }
 
   @Override
@@ -246,25 +238,31 @@ public final class RecordCursor implements StoredFields {
     return (int) getLong(fieldIndex);
   }
 
-  private void decodeField() {
-    if (decodedFieldCount == tags.length) {
-      tags = Arrays.copyOf(tags, Math.max(INITIAL_FIELD_CAPACITY, decodedFieldCount * 2));
-      values = Arrays.copyOf(values, tags.length);
+  /** Decodes the fields through {@code lastIndex}, and returns the tag of that one. */
+  private int decodeFields(int lastIndex) {
+    ByteReader input = body;
+    int count = decodedFieldCount;
+    for (; count <= lastIndex && input.hasRemaining(); count++) {
+      if (count == tags.length) {
+        tags = Arrays.copyOf(tags, Math.max(INITIAL_FIELD_CAPACITY, count * 2));
+        values = Arrays.copyOf(values, tags.length);
+      }
+      int tag = input.readByte();
+      values[count] =
+          switch (tag) {
+            case ValueTag.NULL, ValueTag.FALSE, ValueTag.TRUE -> 0;
+            case ValueTag.LONG -> input.readSignedVarLong();
+            case ValueTag.DOUBLE -> input.readLong();
+            case ValueTag.STRING -> {
+              int length = input.readVarInt();
+              yield (long) input.skipBytes(length) << Integer.SIZE | length;
+            }
+            default ->
+                throw new MalformedDataException("field " + count + " has the unknown tag " + tag);
+          };
+      tags[count] = (byte) tag;
     }
-    int tag = body.readByte();
-    values[decodedFieldCount] =
-        switch (tag) {
-          case ValueTag.NULL, ValueTag.FALSE, ValueTag.TRUE -> 0;
-          case ValueTag.LONG -> body.readSignedVarLong();
-          case ValueTag.DOUBLE -> body.readLong();
-          case ValueTag.STRING -> {
-            int length = body.readVarInt();
-            yield (long) body.skipBytes(length) << Integer.SIZE | length;
-          }
-          default ->
-              throw new MalformedDataException(
-                  "field " + decodedFieldCount + " has the unknown tag " + tag);
-        };
-    tags[decodedFieldCount++] = (byte) tag;
+    decodedFieldCount = count;
+    return lastIndex < count ? tags[lastIndex] : ValueTag.NULL;
   }
 }
