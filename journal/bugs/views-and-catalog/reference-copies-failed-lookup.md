@@ -2,8 +2,11 @@
 
 **Found by** an independent tester (a model). A chargeback of a payment whose category lookup had failed was missing from a `FRESH` count, which was not marked as incomplete.
 
-**Cause.** Only a stream's own lookups turn `NAME_failed` into an evaluation error. A copied field is an ordinary one.
+**Cause.** Only a stream's own lookups turned `NAME_failed` into an evaluation error. A copied field was an ordinary one.
 
-**Fix, in part.** `apply` refuses a new stream that copies a looked-up field without its failure field, so the event records the failure. The features must still test that field themselves; marking them needs the compiler to link the two copies.
+**Fix.** The compiler copies the failure field too, and stores the link in the reference (field 5 of `StreamExtensions`). `StreamSchema.findFailureIndex` serves lookups and copies alike, also a copy of a copy.
+`apply` refuses such a copy as a key, in a lookup's key or as `window_time_field`, where no feature would show the failure. A reference that an unreleased build stored without links keeps its meaning.
 
-**Test.** `ReferenceCompilerTest#copyOfALookedUpFieldNeedsItsFailureField`.
+Requiring the user to copy `NAME_failed` was tried first. It recorded the failure, but marked no feature.
+
+**Tests.** `ReferenceTest#featureOfACopiedFailedLookupIsIncomplete`, `ReferenceCompilerTest`, `EnrichedPaymentsIntegrationTest`.

@@ -1,5 +1,6 @@
 package io.freshpipe.core.expression;
 
+import io.freshpipe.protocol.catalog.Lookup;
 import static io.freshpipe.core.expression.Suggestions.quoteText;
 import static io.freshpipe.core.expression.Terms.coerceTerm;
 import static io.freshpipe.core.expression.Terms.createCall;
@@ -164,7 +165,7 @@ final class Binder {
           quoteText(name) + " is a list, which only list_contains can read");
     }
     Term input = new Term.Input(variable.type(), index);
-    if (variable.failureIndex() == Scope.Variable.NO_FAILURE_INDEX) {
+    if (variable.failureIndex() == Lookup.NO_FAILURE_INDEX) {
       return input;
     }
     inputIndexes.set(variable.failureIndex());

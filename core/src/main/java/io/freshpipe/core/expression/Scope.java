@@ -1,5 +1,6 @@
 package io.freshpipe.core.expression;
 
+import io.freshpipe.protocol.catalog.Lookup;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.TimeZoneRules;
 import java.util.ArrayList;
@@ -27,13 +28,13 @@ public record Scope(
    * A named input. For a list, {@code type} is that of its elements.
    *
    * @param failureIndex a boolean variable that makes a use of this one an evaluation error, or
-   *     {@link #NO_FAILURE_INDEX}
+   *     {@link Lookup#NO_FAILURE_INDEX}
    */
   public record Variable(String name, FieldType type, boolean isList, int failureIndex) {
-    public static final int NO_FAILURE_INDEX = -1;
+    
 
     public Variable(String name, FieldType type, boolean isList) {
-      this(name, type, isList, NO_FAILURE_INDEX);
+      this(name, type, isList, Lookup.NO_FAILURE_INDEX);
     }
 
     public Variable(String name, FieldType type) {

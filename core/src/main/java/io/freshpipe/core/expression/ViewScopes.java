@@ -38,13 +38,9 @@ public final class ViewScopes {
   /** Returns the scope of {@code value} and {@code where}. Indexes are field indexes. */
   public static Scope createStreamScope(StreamSchema stream) {
     List<Variable> variables = new ArrayList<>();
-    stream.fields().forEach(field -> variables.add(new Variable(field.name(), field.type())));
-    for (Lookup lookup : stream.getLookups()) {
-      Variable field = variables.get(lookup.fieldIndex());
-      variables.set(
-          lookup.fieldIndex(),
-          new Variable(
-              field.name(), field.type(), /* isList= */ false, lookup.failureFieldIndex()));
+    for (StreamSchema.Field field : stream.fields()) {
+      int failureIndex = stream.findFailureIndex(variables.size());
+      variables.add(new Variable(field.name(), field.type(), /* isList= */ false, failureIndex));
     }
     return new Scope(variables, EVENT_TIME);
   }

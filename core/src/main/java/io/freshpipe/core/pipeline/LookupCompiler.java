@@ -144,19 +144,21 @@ public final class LookupCompiler {
       throw value.createError(
           "a lookup fills a new field, but earlier events have their own values in this one; add a field with another name");
     } else {
-      lookups.add(readLookup(value, fieldIndex, addFailureField(value, fields.get(fieldIndex))));
+      lookups.add(readLookup(value, fieldIndex, addFailureField(fields, fieldIndex, previousFieldCount, value)));
       value.requireSize(lookups.size(), MAX_LOOKUPS);
     }
   }
 
-  /** The file may declare the field too, as {@code pipeline show} does. */
-  private int addFailureField(YamlValue value, Field field) {
+  /**
+   * Adds the failure field of {@code fieldIndex} to {@code fields}, and returns its index. The file may declare it too, as {@code pipeline show} does, at {@code minIndex} or later.
+   */
+  static int addFailureField(List<Field> fields, int fieldIndex, int minIndex, YamlValue value) {
+    Field field = fields.get(fieldIndex);
     String name = field.name() + Lookup.FAILURE_SUFFIX;
     for (int index = 0; index < fields.size(); index++) {
       Field other = fields.get(index);
       if (other.name().equalsIgnoreCase(name)) {
-        if (index < previousFieldCount
-            || other.type() != FieldType.BOOLEAN
+        if (index < minIndex || other.type() != FieldType.BOOLEAN
             || !other.name().equals(name)) {
           throw value.createError(
               "the lookup needs a new boolean field "
@@ -202,7 +204,7 @@ public final class LookupCompiler {
   private KeyExpression translateKey(YamlValue value) {
     try {
       return KeyTranslator.translateKey(
-          value.readText(), ViewScopes.createStreamScope(stream.withLookups(List.of())));
+          value.readText(), ViewScopes.createStreamScope(stream.withLookups(List.of()).withReference(null)));
     } catch (ExpressionException e) {
       throw value.createError(e.getMessage());
     }

@@ -1,5 +1,8 @@
 package io.freshpipe.core.pipeline;
 
+import java.util.ArrayList;
+import io.freshpipe.core.expression.ExpressionCompiler;
+import io.freshpipe.core.expression.Scope;
 import static io.freshpipe.core.expression.Suggestions.quoteText;
 
 import io.freshpipe.core.expression.Suggestions;
@@ -22,10 +25,12 @@ import java.util.stream.Stream;
 final class ReferenceCompiler {
   private final Catalog catalog;
   private final StreamSchema stream;
+  private final List<StreamSchema.Field> fields;
 
   ReferenceCompiler(Catalog catalog, StreamSchema stream) {
     this.catalog = catalog;
     this.stream = stream;
+    fields = new ArrayList<>(stream.fields());
   }
 
   /** Returns the stream with both settings of {@code section}, which only a new one can gain. */
@@ -34,7 +39,7 @@ final class ReferenceCompiler {
     StreamSchema result = stream;
     YamlValue reference = section.findValue("reference");
     if (reference != null) {
-      result = result.withReference(readReference(reference));
+      result = result.withReference(readReference(reference)).withFieldsAndKeys(List.copyOf(fields), stream.keys());
       requireUnchanged(isNew || result.equals(stream), reference);
     }
     YamlValue timeField = section.findValue("window_time_field");
@@ -46,6 +51,7 @@ final class ReferenceCompiler {
       result = result.withWindowTimeField(timeField.readText());
       requireUnchanged(isNew || result.equals(stream), timeField);
     }
+    requireNoUnmarkedFailure(result, section.value());
     return result;
   }
 
@@ -77,6 +83,26 @@ final class ReferenceCompiler {
               "%sfield %2$s gets a key of entity %3$s, and an erasure would miss its copy in a field that is no key; add {%3$s: %2$s} to 'keys'"
                   .formatted(prefix, stream.fields().get(copy.fieldIndex()).name(), key.entity()));
         }
+      }
+    }
+  }
+
+  /** Only an expression of a feature turns a copied failure into an evaluation error. */
+  private static void requireNoUnmarkedFailure(StreamSchema result, YamlValue value) {
+    if (result.reference() == null) {
+      return;
+    }
+    Scope scope = ViewScopes.createStreamScope(result);
+    for (StreamReference.Copy copy : result.reference().copies()) {
+      int index = copy.fieldIndex();
+      String name = result.fields().get(index).name();
+      if (copy.hasFailureField()
+          && (name.equals(result.windowTimeField())
+              || result.keys().stream().anyMatch(key -> key.fieldIndex() == index)
+              || result.getLookups().stream().anyMatch(lookup -> ExpressionCompiler.analyze(lookup.key().sql(), scope).inputIndexes().contains(index)))) {
+        throw value.createError(
+            "field %s is the copy of a lookup, which can fail, so it cannot be a key, the window_time_field or in a lookup's key"
+                .formatted(quoteText(name)));
       }
     }
   }
@@ -114,27 +140,44 @@ final class ReferenceCompiler {
     if (copies.isEmpty()) {
       throw value.createError("'fields' requires at least one entry, such as {card_id: card_id}");
     }
-    if (catalog.findStream(stream.id()) == null) {
-      requireFailureFields(copies, target, value);
-    }
-    return new StreamReference(target.name(), targetKey.entityId(), keyIndex, copies);
+    StreamReference unlinked = new StreamReference(target.name(), targetKey.entityId(), keyIndex, copies);
+    // A reference that was stored without links keeps its meaning.
+    return unlinked.equals(stream.reference()) ? unlinked :
+        new StreamReference(target.name(), targetKey.entityId(), keyIndex, linkFailureFields(copies, target, value));
   }
 
-  /** A copy is an ordinary field, so a failed lookup would look like a missing row. */
-  private static void requireFailureFields(
+  /**
+   * Links each copy of a looked-up field to a copy of its failure field, and adds that field and
+   * its copy unless the file has them.
+   */
+  private List<StreamReference.Copy> linkFailureFields(
       List<StreamReference.Copy> copies, StreamSchema target, YamlValue value) {
-    List<Integer> sourceIndexes = copies.stream().map(StreamReference.Copy::sourceIndex).toList();
-    for (Lookup lookup : target.getLookups()) {
-      if (sourceIndexes.contains(lookup.fieldIndex())
-          && !sourceIndexes.contains(lookup.failureFieldIndex())) {
-        throw value.createError(
-            "field %s of stream %s is looked up, and a failure would be copied as an unmarked null; copy the boolean %s too and use it in the features, or give this stream its own lookup"
-                .formatted(
-                    target.fields().get(lookup.fieldIndex()).name(),
-                    target.name(),
-                    target.fields().get(lookup.failureFieldIndex()).name()));
+    List<StreamReference.Copy> result = new ArrayList<>(copies);
+    for (int index = 0; index < copies.size(); index++) {
+      StreamReference.Copy copy = copies.get(index);
+      int sourceIndex = target.findFailureIndex(copy.sourceIndex());
+      if (sourceIndex != Lookup.NO_FAILURE_INDEX) {
+        StreamReference.Copy failure =
+            result.stream().filter(each -> each.sourceIndex() == sourceIndex).findFirst().orElse(null);
+        if (failure == null) {
+          failure = new StreamReference.Copy(addFailureField(copy, result, value), sourceIndex);
+          result.add(failure);
+        }
+        result.set(index, copy.withFailureFieldIndex(failure.fieldIndex()));
       }
     }
+    result.sort(Comparator.comparingInt(StreamReference.Copy::fieldIndex));
+    return List.copyOf(result);
+  }
+
+  private int addFailureField(StreamReference.Copy copy, List<StreamReference.Copy> copies, YamlValue value) {
+    int index = LookupCompiler.addFailureField(fields, copy.fieldIndex(), 0, value);
+    if (stream.isLookedUp(index) || copies.stream().anyMatch(each -> each.fieldIndex() == index)) {
+      throw value.createError(
+          "field %s must record the failures of the looked-up field %s, so nothing else can fill it"
+              .formatted(fields.get(index).name(), fields.get(copy.fieldIndex()).name()));
+    }
+    return index;
   }
 
   /** Without {@code entity}, it is the key whose field has the same name, or else the event id. */

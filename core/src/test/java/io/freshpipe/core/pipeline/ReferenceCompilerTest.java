@@ -1,5 +1,9 @@
 package io.freshpipe.core.pipeline;
 
+import io.freshpipe.protocol.ByteReader;
+import java.util.List;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,27 +39,59 @@ class ReferenceCompilerTest {
               0)
           .catalog();
 
-  @Test
-  void copyOfALookedUpFieldNeedsItsFailureField() {
-    String file =
-        """
-        tables: {networks: {key: ip, fields: {ip: string, country: string}}}
-        streams:
-          payments: {fields: {country: string}, lookups: {country: {table: networks, key: ip, field: country}}}
-          disputes:
-            retention: 1d
-            fields: {id: string, card: string, country: string, is_unknown: boolean}
-            keys: {card: card}
-            reference: {stream: payments, key: id, fields: {card: card, country: country%s}}
-        """;
+  private static final String DISPUTES =
+      """
+      tables: {networks: {key: ip, fields: {ip: string, country: string, since: long}}}
+      streams:
+        payments:
+          fields: {country: string, since: long}
+          lookups: {country: {table: networks, key: ip, field: country}, since: {table: networks, key: ip, field: since}}
+        disputes:
+          retention: 1d
+          fields: {id: string, card: string, origin: string, since: long, is_unknown: boolean}
+          keys: {card: card}
+          reference: {stream: payments, key: id, fields: {card: card, origin: country, since: since%s}}
+      """;
 
-    assertThatThrownBy(() -> PipelineCompiler.apply(CATALOG, file.formatted(""), 0))
-        .hasMessageContaining("copy the boolean country_failed too");
-    assertThat(
-            PipelineCompiler.apply(CATALOG, file.formatted(", is_unknown: country_failed"), 0)
-                .catalog()
-                .findStream("disputes"))
-        .isNotNull();
+  @ParameterizedTest
+  @CsvSource(delimiter = ';', value = {"''; origin_failed", ", is_unknown: country_failed; is_unknown"})
+  void copyOfALookedUpFieldIsLinkedToACopyOfItsFailureField(String ownCopy, String failureField) {
+    String file = DISPUTES.formatted(ownCopy);
+    Catalog catalog = PipelineCompiler.apply(CATALOG, file, 0).catalog();
+
+    StreamSchema disputes = catalog.requireStream("disputes");
+    assertThat(disputes.fields().get(disputes.findFailureIndex(2)).name()).isEqualTo(failureField);
+    assertThat(disputes.isFilled(disputes.findFailureIndex(2))).isTrue();
+    assertThat(PipelineCompiler.apply(catalog, file, 0).changes()).isEmpty();
+    assertThat(PipelineCompiler.apply(catalog, PipelineFormatter.formatCatalog(catalog), 0).changes()).isEmpty();
+    ByteWriter output = new ByteWriter();
+    StreamExtensions.writeExtensions(List.of(disputes), output);
+    assertThat(StreamExtensions.readExtensions(List.of(disputes.withReference(null)), new ByteReader(output.toByteArray())))
+        .containsExactly(disputes);
+  }
+
+  @Test
+  void copyOfACopyIsLinkedToo() {
+    Catalog catalog = PipelineCompiler.apply(CATALOG, DISPUTES.formatted(""), 0).catalog();
+    String file =
+        "streams: {appeals: {retention: 1d, fields: {card: string, origin_copy: string}, keys: {card: card}, reference: {stream: disputes, key: card, fields: {origin_copy: origin}}}}";
+
+    StreamSchema appeals = PipelineCompiler.apply(catalog, file, 0).catalog().requireStream("appeals");
+
+    assertThat(appeals.fields().get(appeals.findFailureIndex(1)).name()).isEqualTo("origin_copy_failed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "keys: {card: card, country: origin}",
+        "keys: {card: card}\n    window_time_field: since",
+        "keys: {card: card}\n    lookups: {age: {table: networks, key: origin, field: since}}"
+      })
+  void refusesAUseOfACopiedLookupThatWouldHideItsFailure(String settings) {
+    String file = DISPUTES.formatted("").replace("keys: {card: card}", settings).replace("is_unknown: boolean", "age: long");
+
+    assertThatThrownBy(() -> PipelineCompiler.apply(CATALOG, file, 0)).hasMessageContaining("is the copy of a lookup");
   }
 
   @Test

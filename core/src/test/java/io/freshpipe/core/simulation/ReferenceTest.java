@@ -284,9 +284,6 @@ class ReferenceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A copied field is an ordinary one, so its failure field causes no evaluation error",
-      withExceptions = UnmarkedFeatureException.class)
   void featureOfACopiedFailedLookupIsIncomplete() {
     nodes.applyPipeline(
         1,
@@ -301,16 +298,16 @@ class ReferenceTest {
           orders: {fields: {score: long}, lookups: {score: {view: scores, key: card, feature: score}}}
           disputes:
             retention: 40d
-            fields: {payment_id: string, card: string, score: long, is_unknown: boolean}
+            fields: {payment_id: string, card: string, score: long}
             keys: {card: card}
-            reference: {stream: orders, key: payment_id, fields: {card: card, score: score, is_unknown: score_failed}}
+            reference: {stream: orders, key: payment_id, fields: {card: card, score: score}}
         views:
           disputed:
             version: 1
             entity: card
             features:
               score_sum: {stream: disputes, function: sum, value: score, window: 7d}
-              unknown_count: {stream: disputes, function: count, where: is_unknown, window: 7d}
+              unknown_count: {stream: disputes, function: count, where: score_failed, window: 7d}
         """);
     nodes.waitUntilReady("disputed", 1);
     writePayment("p", "c", 100, 1);
@@ -319,13 +316,11 @@ class ReferenceTest {
     Features features = readFeatures("disputed", "c");
 
     assertThat(features.getValue("unknown_count")).isEqualTo(1L);
-    if (!features.getIncompleteFeatures().contains("score_sum")) {
-      throw new UnmarkedFeatureException();
-    }
-  }
-
-  private static final class UnmarkedFeatureException extends RuntimeException {
-    private static final long serialVersionUID = 1;
+    assertThat(features.getIncompleteFeatures()).containsExactly("score_sum");
+    cluster.runSeconds(100);
+    nodes.applyPipeline(1, "views: {replayed: {version: 1, entity: card, features: {score_sum: {stream: disputes, function: sum, value: score, window: 8d}}}}");
+    nodes.waitUntilReady("replayed", 1);
+    assertThat(readFeatures("replayed", "c").getIncompleteFeatures()).containsExactly("score_sum");
   }
 
   @Test

@@ -25,6 +25,7 @@ public record Lookup(
     boolean isRemoved) {
   public static final String FAILURE_SUFFIX = "_failed";
   public static final int MAX_HOP_KEYS = 16;
+  public static final int NO_FAILURE_INDEX = -1;
 
   /** A feature of a view's active version, or a field of a table. */
   public record Source(String name, String feature, boolean isTable) {
@@ -57,9 +58,7 @@ public record Lookup(
     return !isRemoved && record.isNull(failureFieldIndex);
   }
 
-  public boolean hasFailedIn(FieldAccess record) {
-    return !record.isNull(failureFieldIndex) && record.getBoolean(failureFieldIndex);
-  }
+  
 
   /** Delimited, so that a later release can append optional fields. */
   void writeTo(ByteWriter output) {

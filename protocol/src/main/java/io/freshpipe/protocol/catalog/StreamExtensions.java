@@ -16,6 +16,7 @@ public final class StreamExtensions {
   private static final int LOOKUPS_TAG = 2;
   private static final int REFERENCE_TAG = 3;
   private static final int WINDOW_TIME_TAG = 4;
+  private static final int COPIED_FAILURES_TAG = 5;
 
   private StreamExtensions() {}
 
@@ -72,6 +73,9 @@ public final class StreamExtensions {
     if (timeField != null) {
       output.writeField(WINDOW_TIME_TAG, () -> output.writeString(timeField));
     }
+    if (reference != null && reference.copies().stream().anyMatch(StreamReference.Copy::hasFailureField)) {
+      output.writeField(COPIED_FAILURES_TAG, () -> reference.writeFailureFields(output));
+    }
   }
 
   private static StreamSchema readFields(StreamSchema stream, ByteReader input) {
@@ -83,8 +87,12 @@ public final class StreamExtensions {
     if (input.seekField(REFERENCE_TAG)) {
       extended = extended.withReference(StreamReference.readFrom(input));
     }
-    return input.seekField(WINDOW_TIME_TAG)
-        ? extended.withWindowTimeField(input.readString())
+    if (input.seekField(WINDOW_TIME_TAG)) {
+      extended = extended.withWindowTimeField(input.readString());
+    }
+    StreamReference reference = extended.reference();
+    return reference != null && input.seekField(COPIED_FAILURES_TAG)
+        ? extended.withReference(reference.readFailureFields(input))
         : extended;
   }
 }

@@ -20,9 +20,23 @@ public record StreamReference(String stream, int entityId, int keyFieldIndex, Li
    * One copied field.
    *
    * @param sourceIndex a field of the referenced stream, or {@link #EVENT_TIME}
+   * @param failureFieldIndex the copy of the source's {@link StreamSchema#findFailureIndex}, or
+   *     {@link Lookup#NO_FAILURE_INDEX}
    */
-  public record Copy(int fieldIndex, int sourceIndex) {
+  public record Copy(int fieldIndex, int sourceIndex, int failureFieldIndex) {
     public static final int EVENT_TIME = -1;
+
+    public Copy(int fieldIndex, int sourceIndex) {
+      this(fieldIndex, sourceIndex, Lookup.NO_FAILURE_INDEX);
+    }
+
+    public Copy withFailureFieldIndex(int index) {
+      return new Copy(fieldIndex, sourceIndex, index);
+    }
+
+    public boolean hasFailureField() {
+      return failureFieldIndex != Lookup.NO_FAILURE_INDEX;
+    }
   }
 
   public boolean fillsField(int fieldIndex) {
@@ -53,4 +67,15 @@ public record StreamReference(String stream, int entityId, int keyFieldIndex, Li
         input.readVarInt(),
         input.readList(() -> new Copy(input.readVarInt(), input.readVarInt() - 1)));
   }
+
+
+  void writeFailureFields(ByteWriter output) {
+    copies.forEach(copy -> output.writeVarLong(copy.failureFieldIndex() + 1L));
+  }
+
+  StreamReference readFailureFields(ByteReader input) {
+    return new StreamReference(stream, entityId, keyFieldIndex,
+        copies.stream().map(copy -> copy.withFailureFieldIndex(input.readVarInt() - 1)).toList());
+  }
+
 }

@@ -268,6 +268,20 @@ public record StreamSchema(
     return null;
   }
 
+  /**
+   * Returns the boolean field that is true if the lookup of a field failed, in this event or in the
+   * one that it was copied from; or {@link Lookup#NO_FAILURE_INDEX}.
+   */
+  public int findFailureIndex(int fieldIndex) {
+    for (StreamReference.Copy copy : reference == null ? List.<StreamReference.Copy>of() : reference.copies()) {
+      if (copy.fieldIndex() == fieldIndex) {
+        return copy.failureFieldIndex();
+      }
+    }
+    Lookup lookup = findLookup(fieldIndex);
+    return lookup != null && lookup.fieldIndex() == fieldIndex ? lookup.failureFieldIndex() : Lookup.NO_FAILURE_INDEX;
+  }
+
   public boolean isLookedUp(int fieldIndex) {
     return findLookup(fieldIndex) != null;
   }

@@ -111,8 +111,8 @@ public final class EventRequestFields {
       return createInvalidValue(
           field, "matches several fields of stream " + stream.name() + "; use an exact name");
     }
-    Lookup lookup = stream.findLookup(source);
-    if (lookup != null && source == lookup.fieldIndex() && lookup.hasFailedIn(event)) {
+    int failureIndex = stream.findFailureIndex(source);
+    if (failureIndex != Lookup.NO_FAILURE_INDEX && !event.isNull(failureIndex) && event.getBoolean(failureIndex)) {
       return createInvalidValue(field, "is taken from the event, whose lookup of it failed");
     }
     Object value = readValue(source, field.type(), event);
