@@ -20,7 +20,12 @@ For the few events that lack a copy in that range, it searches their keys below 
 - **Version 1** cursors of an incremental export covered only each event's first key, so after one, only an earlier copy under that key counts as exported.
 - **Added keys.** A rekey's copies have new offsets and old log append times, so a filter skips most of them, and the search finds the rest.
 
-## Open bug
+## Erasures
 
-If every key that had an event at a cursor is erased before the next export, its other copies look new, and it is repeated. The erasure removes the only evidence, and only the declined list could replace that.
-The opposite rule, the last copy, would omit the event instead. `ExportCursorIntegrationTest` reproduces it.
+If every key that had an event at a cursor is erased before the next export, its other copies look new. The erasure removes the only evidence in the cluster, and the opposite rule, the last copy, would omit the event instead.
+So a cursor of version 3 lists each `MissingCopy`: 56 bits of a hash of the id, the time and the key that lacked the event. An entry stays until its copy arrives, or for a day. It names the key, since ids are unique only within one.
+
+**What remains.** The number of partly written events has no limit, and a command's argument has 128 KiB. The cursor keeps the newest 4,096 missing copies, in about 50 KB. A key that is added later is not in the list either,
+and a rekey's copy has only a rounded time, so an event of the minute before the cursor is ambiguous. Both cases repeat the event, and never omit it.
+
+Not built: cutting timely events by their event time, with a second list of offsets from seconds later. It would keep the list short at any rate, but delays each export, and late events would still need the list.

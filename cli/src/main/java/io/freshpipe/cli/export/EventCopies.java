@@ -43,7 +43,7 @@ record EventCopies(StreamSchema stream) {
         && (stream.countWrittenKeys() < stream.keys().size() || hasPartialVariants(database));
   }
 
-  private static boolean hasPartialVariants(WorkDatabase database) throws SQLException {
+  static boolean hasPartialVariants(WorkDatabase database) throws SQLException {
     return database.countRows("variants WHERE is_partial") > 0;
   }
 

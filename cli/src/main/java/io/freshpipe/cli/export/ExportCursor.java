@@ -20,13 +20,17 @@ import java.util.zip.CRC32C;
  * @param offsets the last offset of each partition
  * @param hasAllKeys false only for version 1, if its export took each event from its first key
  *     alone
+ * @param missingCopies empty before version 3
  */
 record ExportCursor(
-    int streamId, HistoryId historyId, long time, boolean hasAllKeys, List<Long> offsets) {
-  private static final int VERSION = 2;
+    int streamId, HistoryId historyId, long time, boolean hasAllKeys, List<Long> offsets, List<MissingCopy> missingCopies) {
+  private static final int VERSION = 3;
 
   ExportCursor(int streamId, HistoryId historyId, long time, List<Long> offsets) {
-    this(streamId, historyId, time, true, offsets);
+    this(streamId, historyId, time, true, offsets, List.of()); }
+
+  ExportCursor withMissingCopies(List<MissingCopy> copies) {
+    return new ExportCursor(streamId, historyId, time, hasAllKeys, offsets, copies);
   }
 
   /** Throws {@link CommandException} unless {@link #formatText} returned {@code text}. */
@@ -34,14 +38,17 @@ record ExportCursor(
     try {
       ByteReader input = new ByteReader(Base64.getUrlDecoder().decode(text));
       int version = input.readVarInt();
-      if (version == 1 || version == VERSION) {
+      if (version >= 1 && version <= VERSION) {
         ExportCursor cursor =
             new ExportCursor(
                 input.readVarInt(),
                 HistoryId.readFrom(input),
                 input.readVarLong(),
-                version == VERSION || input.readBoolean(),
-                input.readList(input::readVarLong));
+                version > 1 || input.readBoolean(), input.readList(input::readVarLong), List.of());
+        if (version == VERSION) {
+          long time = cursor.time();
+          cursor = cursor.withMissingCopies(input.readList(() -> MissingCopy.readFrom(input, time)));
+        }
         // The text ends in a checksum.
         if (!cursor.offsets().isEmpty() && cursor.formatText(version).equals(text)) {
           return cursor;
@@ -67,6 +74,9 @@ record ExportCursor(
       output.writeBoolean(hasAllKeys);
     }
     output.writeList(offsets, offset -> output.writeVarLong(offset));
+    if (version == VERSION) {
+      output.writeList(missingCopies, copy -> copy.writeTo(output, time));
+    }
     CRC32C checksum = new CRC32C();
     checksum.update(output.toByteArray());
     output.writeVarLong(checksum.getValue());

@@ -1,5 +1,8 @@
 package io.freshpipe.cli.api;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.stream.IntStream;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.EncodedEvent;
@@ -89,16 +92,16 @@ class ExportCursorIntegrationTest extends SharedClusterTest {
    * An incremental export of version 1 left an event to the one that saw it under its first key.
    */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void cursorOfVersionOneContinuesItsChain(boolean hasAllKeys) throws Exception {
-    String stream = "version_one_" + hasAllKeys;
+  @CsvSource({"1, false", "1, true", "2, true"})
+  void cursorOfAnEarlierVersionContinuesItsChain(int version, boolean hasAllKeys) throws Exception {
+    String stream = "version_" + version + hasAllKeys;
     createStream(stream);
     try (FreshpipeClient client = connectClient()) {
       EncodedEvent underFirstKey = encodeEvent(client, stream, "first");
       EncodedEvent underSecondKey = encodeEvent(client, stream, "second");
       writeEvent(client, underFirstKey.selectEntity("card"));
       writeEvent(client, underSecondKey.selectEntity("device"));
-      String cursor = convertToVersionOne(exportEvents(stream, null), hasAllKeys);
+      String cursor = convertCursor(exportEvents(stream, null), version, hasAllKeys);
       exportedIds.clear();
       writeEvent(client, underFirstKey);
       writeEvent(client, underSecondKey);
@@ -112,15 +115,15 @@ class ExportCursorIntegrationTest extends SharedClusterTest {
             hasAllKeys ? List.of("later") : List.of("second", "later"));
   }
 
-  private static String convertToVersionOne(String cursor, boolean hasAllKeys) {
+  private static String convertCursor(String cursor, int version, boolean hasAllKeys) {
     ByteReader input = new ByteReader(Base64.getUrlDecoder().decode(cursor));
-    assertThat(input.readVarInt()).isEqualTo(2);
+    assertThat(input.readVarInt()).isEqualTo(3);
     ByteWriter output = new ByteWriter();
-    output.writeVarLong(1);
+    output.writeVarLong(version);
     output.writeVarLong(input.readVarInt());
     HistoryId.readFrom(input).writeTo(output);
     output.writeVarLong(input.readVarLong());
-    output.writeBoolean(hasAllKeys);
+    if (version == 1) { output.writeBoolean(hasAllKeys); }
     output.writeList(input.readList(input::readVarLong), offset -> output.writeVarLong(offset));
     CRC32C checksum = new CRC32C();
     checksum.update(output.toByteArray());
@@ -166,13 +169,67 @@ class ExportCursorIntegrationTest extends SharedClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The erasure removes the only evidence that the earlier export had the event",
-      withExceptions = RepeatedEventError.class)
   void eventThatReachesAnErasedFirstKeyBeforeTheCursorIsNotRepeated() throws Exception {
     exportAcrossErasure("repeated", "card");
 
     assertExportedOnce("repeated", "repeated");
+  }
+
+  @Test
+  void cursorKeepsAMissingCopyUntilItArrivesAndOmitsNoOtherEventWithItsId() throws Exception {
+    createStream("kept");
+    int emptyLength = exportEvents("kept", null).length();
+    String cursor;
+    try (FreshpipeClient client = connectClient()) {
+      EncodedEvent event = encodeEvent(client, "kept", "kept", System.currentTimeMillis());
+      writeEvent(client, event.selectEntity("card"));
+      cursor = exportEvents("kept", exportEvents("kept", null));
+      writeEvent(client, event);
+      writeEvent(client, client.encode("kept", Map.of("event_id", "kept", "event_time", event.getEventTime(), "device", "other")));
+    }
+    fixture.runSuccessfully("erase", "card", "kept");
+
+    String nextCursor = exportEvents("kept", cursor);
+
+    assertThat(exportedIds).containsExactly("kept", "kept");
+    assertThat(nextCursor.length()).isLessThan(cursor.length() - 4).isLessThan(emptyLength + 8);
+  }
+
+  @Test
+  void cursorHasTheMaximumOfMissingCopies() throws Exception {
+    exportPartialEventsAcrossErasure("maximum", 4096);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The cursor lacks the event, and the erasure removes the only other evidence",
+      withExceptions = RepeatedEventError.class)
+  void eventBeyondTheMaximumOfMissingCopiesIsNotRepeated() throws Exception {
+    exportPartialEventsAcrossErasure("beyond", 4097);
+  }
+
+  private void exportPartialEventsAcrossErasure(String name, int eventCount) throws Exception {
+    createStream(name);
+    String cursor;
+    try (FreshpipeClient client = connectClient()) {
+      long time = System.currentTimeMillis();
+      List<EncodedEvent> events =
+          IntStream.range(0, eventCount)
+              .mapToObj(index -> client.encode(name, Map.of("event_id", "e-" + index, "event_time", time, "card", name, "device", "d-" + index)))
+              .toList();
+      client.write(events.stream().map(event -> event.selectEntity("card")).toList()).join();
+      cursor = exportEvents(name, null);
+      client.write(events).join();
+    }
+    fixture.runSuccessfully("erase", "card", name);
+
+    exportEvents(name, cursor);
+
+    assertThat(cursor).hasSizeLessThan(60_000);
+    assertThat(Set.copyOf(exportedIds)).hasSize(eventCount);
+    if (exportedIds.size() > eventCount) {
+      throw new RepeatedEventError();
+    }
   }
 
   @Test
@@ -283,9 +340,7 @@ class ExportCursorIntegrationTest extends SharedClusterTest {
     exportedIds.clear();
     exportEvents(stream, null);
     assertThat(exportedIds).containsExactly(id);
-    if (chainIds.equals(List.of(id, id))) {
-      throw new RepeatedEventError();
-    }
+    
     assertThat(chainIds).containsExactly(id);
   }
 
