@@ -1,5 +1,6 @@
 package io.freshpipe.client.routing;
 
+import java.util.function.IntSupplier;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.protocol.ByteReader;
@@ -26,8 +27,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies one {@link RekeyRange}: it scans each event under its first key, and writes it under the
- * added one. Leaders discard the copies that they have, so any node may repeat a range. See
+ * Scans the events of a {@link RekeyRange} that have one first key, and writes them under the added one. Leaders discard the copies that they have, so any node may repeat a range. See
  * journal/rekeying.md.
  */
 final class RekeyCopy {
@@ -41,7 +41,7 @@ final class RekeyCopy {
   private final StreamSchema stream;
   private final long addedTime;
   private final List<StreamSchema.KeyBinding> earlierKeys;
-  private final Iterator<StreamSchema.KeyBinding> sourceKeys;
+  private final IntSupplier runningCopyCount;
   private final BiFunction<RecordCursor, RecordOrigin, @Nullable EncodedEvent> encoder;
   private final RekeyConflicts conflicts;
   private AliasFilters.Filter aliasFilter = new AliasFilters.Filter();
@@ -62,12 +62,12 @@ final class RekeyCopy {
     }
   }
 
+  /** The {@code runningCopyCount} copies of the range share its rate. */
   RekeyCopy(
       RoutingCore core,
       Scheduler scheduler,
       RekeyRange range,
-      StreamSchema stream,
-      Consumer<RekeyRange.Result> callback) {
+      StreamSchema stream, IntSupplier runningCopyCount, Consumer<RekeyRange.Result> callback) {
     this.core = core;
     this.scheduler = scheduler;
     this.range = range;
@@ -75,18 +75,18 @@ final class RekeyCopy {
     StreamSchema.KeyBinding key = Objects.requireNonNull(stream.findKey(range.entityId()));
     this.stream = stream;
     addedTime = key.addedTime();
-    earlierKeys = stream.keys().subList(0, stream.keys().indexOf(key));
-    sourceKeys = earlierKeys.iterator();
+    earlierKeys = listEarlierKeys(stream, range);
+    this.runningCopyCount = runningCopyCount;
     encoder = core.getEncoder().createRekeyEncoder(stream, key);
     conflicts = new RekeyConflicts(this, range, stream);
   }
 
-  void scanNextKey() {
-    if (!sourceKeys.hasNext()) {
-      callback.accept(new RekeyRange.Result(eventCount, null));
-      return;
-    }
-    int entityId = sourceKeys.next().entityId();
+  static List<StreamSchema.KeyBinding> listEarlierKeys(StreamSchema stream, RekeyRange range) {
+    StreamSchema.KeyBinding key = stream.findKey(range.entityId());
+    return stream.keys().subList(0, stream.keys().indexOf(key));
+  }
+
+  void scanKey(int entityId) {
     aliasFilter =
         core.getAliasFilters()
             .getFilter(
@@ -114,7 +114,7 @@ final class RekeyCopy {
         this::copyRows,
         () -> {
           aliasFilter.maxOffset = Math.max(aliasFilter.maxOffset, range.maxOffset());
-          scanNextKey();
+          callback.accept(new RekeyRange.Result(eventCount, null));
         });
   }
 
@@ -313,7 +313,7 @@ final class RekeyCopy {
   }
 
   private void runWhenAllowed(int count, long startNanos, Runnable action) {
-    double maxRate = computeMaxRate();
+    double maxRate = computeMaxRate() / runningCopyCount.getAsInt();
     if (maxRate > 0 && count / maxRate * Scheduler.SECOND <= scheduler.getNow() - startNanos) {
       action.run();
     } else {

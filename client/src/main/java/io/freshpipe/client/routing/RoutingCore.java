@@ -408,7 +408,7 @@ public final class RoutingCore {
           if (hasKey.test(table)) {
             StreamSchema stream =
                 Objects.requireNonNull(table.catalog().findStream(range.streamId()));
-            new RekeyCopy(this, scheduler, range, stream, callback).scanNextKey();
+            new RekeyRangeCopy(this, scheduler, range, stream, callback).startCopies();
           } else {
             onFailure.accept("the client's catalog lacks the key");
           }

@@ -37,7 +37,7 @@ public final class RekeyCoordinator {
   private static final long CHECKPOINT_INTERVAL_PER_PARTITION_NANOS =
       TimeUnit.MILLISECONDS.toNanos(10);
 
-  // The limit on a hold grows by its initial value in each interval without an end, up to a factor.
+  // The limit on a hold or a pass grows by its initial value in each interval without an end, up to a factor.
   private static final long MIN_HOLD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long HOLD_TIMEOUT_PER_PARTITION_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long HOLD_GROWTH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -49,7 +49,7 @@ public final class RekeyCoordinator {
   private static final long OFFER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   // No write waits for a handover's last pass, but it must end long before leaders stop staging.
-  private static final long MAX_PASS_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long MIN_PASS_LIMIT_NANOS =  TimeUnit.SECONDS.toNanos(3);
 
   private final NodeTracker tracker;
   private final ErasureRepeater erasureRepeater = new ErasureRepeater();
@@ -74,7 +74,11 @@ public final class RekeyCoordinator {
 
     long computeTimeoutNanos(int partitionCount, long nowNanos) {
       return (MIN_HOLD_TIMEOUT_NANOS + partitionCount * HOLD_TIMEOUT_PER_PARTITION_NANOS)
-          * Math.min(MAX_HOLD_FACTOR, 1 + (nowNanos - startNanos) / HOLD_GROWTH_INTERVAL_NANOS);
+          * computeFactor(nowNanos);
+    }
+
+    long computeFactor(long nowNanos) {
+      return Math.min(MAX_HOLD_FACTOR, 1 + (nowNanos - startNanos) / HOLD_GROWTH_INTERVAL_NANOS);
     }
 
     void recordTimeout(long nowNanos) {
@@ -240,7 +244,8 @@ public final class RekeyCoordinator {
     }
     if (!progress.holdsWrites()) {
       boolean canHandOver = metadata.featureLevel() >= FeatureLevels.FIFTH;
-      if (passNanos > (canHandOver ? MAX_PASS_NANOS : timeoutNanos / 2)
+      long maxPassNanos = canHandOver ? MIN_PASS_LIMIT_NANOS * schedule.computeFactor(nowNanos) : timeoutNanos / 2;
+      if (passNanos > maxPassNanos
           || nowNanos < schedule.retryDeadlineNanos
           || timeMillis == 0
           || hasHandover

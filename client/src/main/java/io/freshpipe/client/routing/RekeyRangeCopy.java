@@ -1,0 +1,58 @@
+package io.freshpipe.client.routing;
+
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+import io.freshpipe.protocol.scan.RekeyRange;
+import io.freshpipe.protocol.catalog.StreamSchema;
+/** Copies one {@link RekeyRange}, with a {@link RekeyCopy} for each earlier key of its stream. */
+final class RekeyRangeCopy {
+  /**
+   * Up to this length, a range's time is that of its round trips, so its keys are scanned at once.
+   * A longer one's open scans would only wait for each other's heap and permits.
+   */
+  private static final long MAX_CONCURRENT_OFFSETS = 1 << 16;
+
+  private final RoutingCore core;
+  private final Scheduler scheduler;
+  private final RekeyRange range;
+  private final StreamSchema stream;
+  private final Consumer<RekeyRange.Result> callback;
+  private final Deque<StreamSchema.KeyBinding> unstartedKeys;
+  private int runningCount;
+  private long eventCount;
+  private @Nullable String failure;
+
+  RekeyRangeCopy(RoutingCore core, Scheduler scheduler, RekeyRange range, StreamSchema stream, Consumer<RekeyRange.Result> callback) {
+    this.core = core;
+    this.scheduler = scheduler;
+    this.range = range;
+    this.stream = stream;
+    this.callback = callback;
+    unstartedKeys = new ArrayDeque<>(RekeyCopy.listEarlierKeys(stream, range));
+  }
+
+  void startCopies() {
+    boolean isShort = range.maxOffset() - range.minOffset() < MAX_CONCURRENT_OFFSETS;
+    while (!unstartedKeys.isEmpty() && (isShort || runningCount == 0)) {
+      runningCount++;
+      new RekeyCopy(core, scheduler, range, stream, () -> runningCount, this::finishCopy)
+          .scanKey(unstartedKeys.remove().entityId());
+    }
+  }
+
+  private void finishCopy(RekeyRange.Result result) {
+    runningCount--;
+    eventCount += result.eventCount();
+    if (result.failure() != null) {
+      failure = result.failure();
+      unstartedKeys.clear();
+    }
+    if (runningCount == 0 && unstartedKeys.isEmpty()) {
+      callback.accept(new RekeyRange.Result(failure == null ? eventCount : 0, failure));
+    } else {
+      startCopies();
+    }
+  }
+}
