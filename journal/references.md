@@ -34,7 +34,7 @@ The slowest of 100 took 190 ms in the first round, and 23 ms in the third. A cal
 
 The filter for duplicates hashes the event's second, which a chargeback lacks. So a section whose keys are its event ids also adds each key alone, for 3.6% more bytes in that section.
 A new summary field would have needed a feature level, since 0.4.0 refuses unknown ones. Marker entries in each page need none: a segment without them is searched by its index. Stubs keep their filters, so a miss needs no request to the object store.
-`RewriteHeap` omits the 10 bytes for each such record.
+`RewriteHeap` recognizes such a section by the size of its filters, and reserves 10 more bytes for each record.
 
 ## Beside other features
 

@@ -12,6 +12,9 @@ record RewriteHeap(long inputBytes, int fieldCount) {
   /** A hash and a time in {@link FilterEncoder}, and the record's bits of a filter. */
   private static final int FILTER_BYTES_PER_RECORD = 20;
 
+  /** A key's hash, and its bits of a filter, if the keys are the event ids. */
+  private static final int KEY_FILTER_BYTES_PER_RECORD = 10;
+
   /** A stripe is held by column and then in the output, in arrays that double. */
   private static final int OUTPUT_BYTES = 4 * SectionEncoder.MAX_STRIPE_BYTES;
 
@@ -22,11 +25,18 @@ record RewriteHeap(long inputBytes, int fieldCount) {
       long sectionBytes =
           BlockReader.estimateHeapBytes(section, section.fieldCount())
               + BlockIndex.estimateHeapBytes(section)
-              + section.recordCount() * FILTER_BYTES_PER_RECORD;
+              + estimateFilterBytes(section);
       maxBytes = Math.max(maxBytes, sectionBytes);
       maxFieldCount = Math.max(maxFieldCount, section.fieldCount());
     }
     return new RewriteHeap(maxBytes, maxFieldCount);
+  }
+
+  /** No summary marks key entries, but only a second entry gives a record over 3 bytes of filters. */
+  static long estimateFilterBytes(SectionSummary section) {
+    long storedBytes = section.filters().stream().mapToLong(FilterSummary::getSizeBytes).sum();
+    boolean mayHaveKeys = storedBytes > 3 * section.recordCount();
+    return section.recordCount() * (FILTER_BYTES_PER_RECORD + (mayHaveKeys ? KEY_FILTER_BYTES_PER_RECORD : 0));
   }
 
   /** Returns the heap of a section's output, which the search before it may use. */
