@@ -55,4 +55,6 @@ A recorded history under kills, pauses and cuts had 163 acknowledged results tha
 | A retry over HTTP, whose position was below what its token had at its first known send | 6 |
 | A first send that was overtaken, or followed such a read | 5 |
 
+Five later records had 299 such results among 257,667, and a script explained all but one. That one was overtaken too: a later decision on its device reached its timeout of 13 ms, and was delivered 0.15 ms earlier. The script ignored the last 0.2 ms.
+
 A fallback is no substitute for a position: concurrent payments can see the same count, and the event must be resent. So the benchmark reports their share beside the late one.

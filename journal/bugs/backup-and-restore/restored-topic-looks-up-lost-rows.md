@@ -11,6 +11,7 @@ The component is null for other streams, so the ids of earlier restores are unch
 **Cost.** One `accept-loss` for each such stream, also if nothing was lost or the input has a topic of its own, since the cluster cannot know whether that input had direct writes too.
 A stream that looks up the waiting stream's views cannot take live writes until then, and is resent with `backfill`.
 
-**Limit.** A row that changed after the first reading gives its new value, since a table has no past rows.
+**Open.** A row that changed after the first reading gives its new value. The first value was lost with its event, and a table has no past rows.
+Failing each lookup of a row that is newer than the record would mark those, but also every resent row, most of which are right. So no safe rule exists.
 
-**Test.** `RestoredTopicTest#topicWithALookupWaitsUntilItIsReleased`, `#laterLookupWaitsAfterItsApply`.
+**Test.** `RestoredTopicTest#topicWithALookupWaitsUntilItIsReleased`, `#laterLookupWaitsAfterItsApply`, and `RestoredLookupIntegrationTest` with a real broker.

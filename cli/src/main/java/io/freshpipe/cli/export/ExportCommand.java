@@ -77,7 +77,9 @@ public final class ExportCommand implements Callable<Integer> {
         if (previous != null) {
           previous.requireContinuation(cursor, stream, history);
           source = new NewEvents(job, stream, previous, cursor).fetchEvents(events, selection);
-          cursor = cursor.withMissingCopies(MissingCopy.updateCopies(job, stream, previous.missingCopies()));
+          cursor =
+              cursor.withMissingCopies(
+                  MissingCopy.updateCopies(job, stream, previous.missingCopies()));
         } else if (entityKey == null) {
           events.fetchEvents(selection, cursor::getOffset);
           source = new EventCopies(stream).selectDistinctEvents(job, /* alignsResends= */ true);

@@ -23,11 +23,17 @@ import java.util.zip.CRC32C;
  * @param missingCopies empty before version 3
  */
 record ExportCursor(
-    int streamId, HistoryId historyId, long time, boolean hasAllKeys, List<Long> offsets, List<MissingCopy> missingCopies) {
+    int streamId,
+    HistoryId historyId,
+    long time,
+    boolean hasAllKeys,
+    List<Long> offsets,
+    List<MissingCopy> missingCopies) {
   private static final int VERSION = 3;
 
   ExportCursor(int streamId, HistoryId historyId, long time, List<Long> offsets) {
-    this(streamId, historyId, time, true, offsets, List.of()); }
+    this(streamId, historyId, time, true, offsets, List.of());
+  }
 
   ExportCursor withMissingCopies(List<MissingCopy> copies) {
     return new ExportCursor(streamId, historyId, time, hasAllKeys, offsets, copies);
@@ -44,10 +50,13 @@ record ExportCursor(
                 input.readVarInt(),
                 HistoryId.readFrom(input),
                 input.readVarLong(),
-                version > 1 || input.readBoolean(), input.readList(input::readVarLong), List.of());
+                version > 1 || input.readBoolean(),
+                input.readList(input::readVarLong),
+                List.of());
         if (version == VERSION) {
           long time = cursor.time();
-          cursor = cursor.withMissingCopies(input.readList(() -> MissingCopy.readFrom(input, time)));
+          cursor =
+              cursor.withMissingCopies(input.readList(() -> MissingCopy.readFrom(input, time)));
         }
         // The text ends in a checksum.
         if (!cursor.offsets().isEmpty() && cursor.formatText(version).equals(text)) {

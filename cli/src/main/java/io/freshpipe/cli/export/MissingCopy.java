@@ -1,19 +1,21 @@
 package io.freshpipe.cli.export;
 
-import java.util.ArrayList;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.util.stream.IntStream;
-import java.util.List;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
-import io.freshpipe.protocol.catalog.StreamSchema;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /**
- * A record that an exported event still lacked under one of its keys. An erasure can remove the event's other
- * records, and then only this shows that the event is not new. See journal/export-cursor.md.
+ * A record that an exported event still lacked under one of its keys. An erasure can remove the
+ * event's other records, and then only this shows that the event is not new. See
+ * journal/export-cursor.md.
  *
  * @param hash 56 bits, of the event's id and time, and that key
  * @param logAppendSecond when another key stored the event
@@ -26,10 +28,11 @@ record MissingCopy(long hash, long logAppendSecond) {
   private static final long MAX_AGE_SECONDS = 86_400;
 
   /**
-   * Deletes the events that have one of {@code previous} from the table {@code variants}. Returns the
-   * newest of the copies that are still missing, with those of the remaining events.
+   * Deletes the events that have one of {@code previous} from the table {@code variants}. Returns
+   * the newest of the copies that are still missing, with those of the remaining events.
    */
-  static List<MissingCopy> updateCopies(ScanJob job, StreamSchema stream, List<MissingCopy> previous) throws SQLException {
+  static List<MissingCopy> updateCopies(
+      ScanJob job, StreamSchema stream, List<MissingCopy> previous) throws SQLException {
     WorkDatabase database = job.getDatabase();
     List<MissingCopy> copies = new ArrayList<>(previous);
     if (stream.keys().size() > 1 && EventCopies.hasPartialVariants(database)) {
@@ -39,10 +42,13 @@ record MissingCopy(long hash, long logAppendSecond) {
           DELETE FROM variants WHERE row_id IN (SELECT row_id FROM key_copies WHERE was_missing)
           """
               .formatted(previous.stream().map(MissingCopy::hash).toList(), selectCopies(stream)));
-      Set<String> storedHashes = Set.copyOf(database.queryStrings("SELECT copy_hash FROM key_copies WHERE was_missing"));
+      Set<String> storedHashes =
+          Set.copyOf(database.queryStrings("SELECT copy_hash FROM key_copies WHERE was_missing"));
       copies.removeIf(copy -> storedHashes.contains(Long.toString(copy.hash)));
-      try (ResultSet rows = database.openQuery(
-          "SELECT copy_hash, log_time // 1000 FROM key_copies SEMI JOIN variants USING (row_id) WHERE NOT is_stored ORDER BY log_time DESC LIMIT " + MAX_COUNT)) {
+      try (ResultSet rows =
+          database.openQuery(
+              "SELECT copy_hash, log_time // 1000 FROM key_copies SEMI JOIN variants USING (row_id) WHERE NOT is_stored ORDER BY log_time DESC LIMIT "
+                  + MAX_COUNT)) {
         while (rows.next()) {
           copies.add(new MissingCopy(rows.getLong(1), rows.getLong(2)));
         }
@@ -55,7 +61,10 @@ record MissingCopy(long hash, long logAppendSecond) {
         .toList();
   }
 
-  /** Returns a query with a row for each key of each partial event. MD5 is the same in every release of DuckDB. */
+  /**
+   * Returns a query with a row for each key of each partial event. MD5 is the same in every release
+   * of DuckDB.
+   */
   private static String selectCopies(StreamSchema stream) {
     return """
         SELECT row_id, events.log_time, (key_mask & key_bit) <> 0 AS is_stored,
@@ -65,7 +74,9 @@ record MissingCopy(long hash, long logAppendSecond) {
         WHERE (expected_mask & key_bit) <> 0
         """
         .formatted(
-            stream.keys().stream().map(key -> "field_%d::VARCHAR".formatted(key.fieldIndex())).collect(Collectors.joining(", ")),
+            stream.keys().stream()
+                .map(key -> "field_%d::VARCHAR".formatted(key.fieldIndex()))
+                .collect(Collectors.joining(", ")),
             IntStream.range(0, stream.keys().size()).mapToObj(index -> 1L << index).toList());
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.cli.Main;
 import io.freshpipe.cli.cluster.ClusterOptions;
 import io.freshpipe.cli.cluster.LocalCluster;
+import io.freshpipe.cli.cluster.LocalNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -79,6 +80,24 @@ final class ClusterFixture implements AutoCloseable {
     this.cluster = cluster;
   }
 
+  /** Returns a stopped cluster in {@code directory} that has restored a backup as a rehearsal. */
+  static ClusterFixture restoreBackup(Path directory, String nodeConfig, String backupId)
+      throws IOException {
+    ClusterOptions options =
+        ClusterOptions.createDefault(3, PARTITION_COUNT, LocalCluster.findFreeBasePort(3))
+            .withNodeConfig(nodeConfig);
+    LocalCluster cluster =
+        LocalCluster.createCluster(directory.resolve("cluster"), options, (_, _) -> {});
+    for (LocalNode node : cluster.getNodes()) {
+      StringWriter output = new StringWriter();
+      Main.createCommandLine()
+          .setOut(new PrintWriter(output, true))
+          .execute("restore", "--config=" + node.configFile(), "--backup=" + backupId);
+      assertThat(output.toString()).contains("The cluster is a rehearsal");
+    }
+    return new ClusterFixture(directory, cluster);
+  }
+
   void startNodes() throws Exception {
     cluster.startAllNodes();
     checker = new OpenApiChecker(getText(1, "/v1/openapi.yaml"));
@@ -134,6 +153,18 @@ final class ClusterFixture implements AutoCloseable {
     Answer answer = readCard(2, cardId, ",\"timeout_ms\":20000");
     assertThat(answer.json().path("status").asString()).as("%s", answer).isEqualTo("FRESH");
     return answer.json().at("/results/0/features");
+  }
+
+  /**
+   * Returns a key's latest result through node 2. {@code kind} is {@code view} or {@code table}.
+   */
+  JsonNode readFreshResult(String kind, String name, String key) throws Exception {
+    String body =
+        "{\"reads\": [{\"%s\": \"%s\", \"key\": \"%s\"}], \"timeout_ms\": 20000}"
+            .formatted(kind, name, key);
+    JsonNode result = callRoute(2, "POST", "/v1/context", body).json().at("/results/0");
+    assertThat(result.path("status").asString()).as("%s", result).isEqualTo("FRESH");
+    return result;
   }
 
   Answer callRoute(int nodeId, String method, String pathAndQuery, String body) throws Exception {

@@ -3,10 +3,6 @@ package io.freshpipe.cli.api;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.cli.Main;
-import io.freshpipe.cli.cluster.ClusterOptions;
-import io.freshpipe.cli.cluster.LocalCluster;
-import io.freshpipe.cli.cluster.LocalNode;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.objects.StoredErasures;
@@ -15,8 +11,6 @@ import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.server.disk.DirectoryStore;
 import java.io.File;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -178,7 +172,7 @@ class ErasureIntegrationTest {
   @Test
   void restoreBeforeTheBatchSuppressesTheResendOfALostEvent() throws Exception {
     String nodeConfig = "object_store: {url: 'file://" + directory.resolve("store") + "'}\n";
-    Path restoredDirectory = directory.resolve("restored");
+    ClusterFixture restored;
     ObjectNode futureEvent;
     try (ClusterFixture original = new ClusterFixture(directory.resolve("original"), nodeConfig)) {
       original.startCluster();
@@ -189,25 +183,11 @@ class ErasureIntegrationTest {
           ClusterFixture.createPayment("future", System.currentTimeMillis() + 280_000, CARD);
       original.writePayments(futureEvent);
       original.runSuccessfully("erase", "card", CARD);
-
-      ClusterOptions options =
-          ClusterOptions.createDefault(
-                  3, ClusterFixture.PARTITION_COUNT, LocalCluster.findFreeBasePort(3))
-              .withNodeConfig(nodeConfig);
-      for (LocalNode node :
-          LocalCluster.createCluster(restoredDirectory, options, (_, _) -> {}).getNodes()) {
-        StringWriter output = new StringWriter();
-        Main.createCommandLine()
-            .setOut(new PrintWriter(output, true))
-            .execute(
-                "restore",
-                "--config=" + node.configFile(),
-                "--backup=" + backup.path("backup_id").asString());
-        assertThat(output.toString()).contains("The cluster is a rehearsal");
-      }
+      restored =
+          ClusterFixture.restoreBackup(
+              directory.resolve("restored"), nodeConfig, backup.path("backup_id").asString());
     }
-    try (ClusterFixture restored =
-        new ClusterFixture(directory, LocalCluster.openCluster(restoredDirectory))) {
+    try (restored) {
       restored.startNodes();
       assertThat(restored.readFeatures(CARD).path("count_1d").asInt()).isZero();
       assertThat(restored.writePayments(futureEvent)).containsExactly("DUPLICATE");

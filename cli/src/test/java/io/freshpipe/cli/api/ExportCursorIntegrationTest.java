@@ -1,8 +1,5 @@
 package io.freshpipe.cli.api;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.IntStream;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.EncodedEvent;
@@ -16,8 +13,10 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -25,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -123,7 +122,9 @@ class ExportCursorIntegrationTest extends SharedClusterTest {
     output.writeVarLong(input.readVarInt());
     HistoryId.readFrom(input).writeTo(output);
     output.writeVarLong(input.readVarLong());
-    if (version == 1) { output.writeBoolean(hasAllKeys); }
+    if (version == 1) {
+      output.writeBoolean(hasAllKeys);
+    }
     output.writeList(input.readList(input::readVarLong), offset -> output.writeVarLong(offset));
     CRC32C checksum = new CRC32C();
     checksum.update(output.toByteArray());
@@ -185,7 +186,11 @@ class ExportCursorIntegrationTest extends SharedClusterTest {
       writeEvent(client, event.selectEntity("card"));
       cursor = exportEvents("kept", exportEvents("kept", null));
       writeEvent(client, event);
-      writeEvent(client, client.encode("kept", Map.of("event_id", "kept", "event_time", event.getEventTime(), "device", "other")));
+      writeEvent(
+          client,
+          client.encode(
+              "kept",
+              Map.of("event_id", "kept", "event_time", event.getEventTime(), "device", "other")));
     }
     fixture.runSuccessfully("erase", "card", "kept");
 
@@ -215,7 +220,19 @@ class ExportCursorIntegrationTest extends SharedClusterTest {
       long time = System.currentTimeMillis();
       List<EncodedEvent> events =
           IntStream.range(0, eventCount)
-              .mapToObj(index -> client.encode(name, Map.of("event_id", "e-" + index, "event_time", time, "card", name, "device", "d-" + index)))
+              .mapToObj(
+                  index ->
+                      client.encode(
+                          name,
+                          Map.of(
+                              "event_id",
+                              "e-" + index,
+                              "event_time",
+                              time,
+                              "card",
+                              name,
+                              "device",
+                              "d-" + index)))
               .toList();
       client.write(events.stream().map(event -> event.selectEntity("card")).toList()).join();
       cursor = exportEvents(name, null);
@@ -340,7 +357,7 @@ class ExportCursorIntegrationTest extends SharedClusterTest {
     exportedIds.clear();
     exportEvents(stream, null);
     assertThat(exportedIds).containsExactly(id);
-    
+
     assertThat(chainIds).containsExactly(id);
   }
 

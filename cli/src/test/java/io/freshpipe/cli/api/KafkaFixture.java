@@ -22,7 +22,10 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -217,5 +220,21 @@ final class KafkaFixture implements AutoCloseable {
                 ProcessBuilder.Redirect.appendTo(directory.resolve("servers.log").toFile()));
     builder.environment().put("ENABLE_SENTRY", "false");
     return builder.start();
+  }
+
+  /** Produces to a broker, or to a node's Kafka port, at {@code address}. */
+  static void sendValues(String address, String topic, String... values) throws Exception {
+    try (var producer =
+        new KafkaProducer<>(
+            Map.<String, Object>of("bootstrap.servers", address, "linger.ms", 100),
+            new StringSerializer(),
+            new StringSerializer())) {
+      for (var result :
+          Stream.of(values)
+              .map(value -> producer.send(new ProducerRecord<>(topic, "key", value)))
+              .toList()) {
+        result.get();
+      }
+    }
   }
 }

@@ -32,6 +32,9 @@ class LeaderZonesIntegrationTest {
           .containsPattern("zone-2 +1 +1 of 1 +6");
       assertThat(fixture.writePayments(createPayment("e-1", System.currentTimeMillis(), "c-1")))
           .containsOnly("ACCEPTED");
+      assertThat(readStatus(fixture).path("zones").findValues("lag_ms"))
+          .hasSize(3)
+          .allMatch(JsonNode::isNumber);
       String sessionOption =
           ",\"timeout_ms\":20000,\"session_token\":"
               + fixture.readCard(1, "c-1", "").json().path("session_token");

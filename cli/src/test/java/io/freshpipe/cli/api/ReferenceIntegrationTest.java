@@ -8,12 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -103,7 +98,7 @@ class ReferenceIntegrationTest {
     writeEvent("port_payments", formatPayment("p", 100, 1));
     String address = fixture.getCluster().getNode(2).kafkaAddress();
 
-    sendValues(
+    KafkaFixture.sendValues(
         address,
         "port_reversals",
         formatReversal("a", "p", -10),
@@ -116,7 +111,9 @@ class ReferenceIntegrationTest {
 
     applyFile("streams: {port_reversals: {on_invalid: reject_batch}}");
     assertThatThrownBy(
-            () -> sendValues(address, "port_reversals", formatReversal("d", "missing", -1)))
+            () ->
+                KafkaFixture.sendValues(
+                    address, "port_reversals", formatReversal("d", "missing", -1)))
         .hasCauseInstanceOf(ApiException.class)
         .hasMessageContaining("'missing'");
   }
@@ -132,7 +129,7 @@ class ReferenceIntegrationTest {
                 "    window_time_field",
                 "    topic: {cluster: main, name: reversals, start: latest}\n    window_time_field"));
     await().atMost(Duration.ofSeconds(60)).until(() -> isReversalFresh());
-    sendValues(
+    KafkaFixture.sendValues(
         kafka.getAddress(),
         "reversals",
         formatReversal("a", "late", -10),
@@ -206,21 +203,6 @@ class ReferenceIntegrationTest {
         .callRoute(1, "POST", "/v1/streams/" + stream + "/events", event)
         .json()
         .at("/results/0");
-  }
-
-  private static void sendValues(String address, String topic, String... values) throws Exception {
-    try (var producer =
-        new KafkaProducer<>(
-            Map.<String, Object>of("bootstrap.servers", address, "linger.ms", 100),
-            new StringSerializer(),
-            new StringSerializer())) {
-      for (var result :
-          Stream.of(values)
-              .map(value -> producer.send(new ProducerRecord<>(topic, "key", value)))
-              .toList()) {
-        result.get();
-      }
-    }
   }
 
   private static String formatPayment(String id, long amount, int ageDays) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.freshpipe.cli.Main;
+import io.freshpipe.cli.SidecarProcess;
 import io.freshpipe.cli.api.ClusterFixture.Answer;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -40,7 +40,7 @@ class SidecarIntegrationTest {
               "source.yaml",
               "streams: {logins: {retention: 1d, fields: {card_id: string}, keys: {card: card_id}, sources: [gateway]}}"));
       String clusterUrl = fixture.getCluster().getNode(1).httpUrl();
-      Process sidecar = startSidecar(clusterUrl);
+      Process sidecar = SidecarProcess.startProcess(clusterUrl);
       try {
         sidecarUrl = sidecar.inputReader().readLine().replace("Listening on ", "");
         assertThat(getStatus("/readyz")).isEqualTo(200);
@@ -98,7 +98,7 @@ class SidecarIntegrationTest {
       fixture.startNodes();
       fixture.runSuccessfully("apply", RESOURCE_DIRECTORY + "pipeline.yaml", "--wait");
       String clusterUrl = fixture.getCluster().getNode(1).httpUrl();
-      Process sidecar = startSidecar(clusterUrl);
+      Process sidecar = SidecarProcess.startProcess(clusterUrl);
       try {
         runProgram(
             PYTHON,
@@ -129,25 +129,6 @@ class SidecarIntegrationTest {
     Answer sourceWrite = post("/v1/streams/logins/events?source=gateway", formatPayment("p-3"));
     assertThat(sourceWrite.status()).isEqualTo(400);
     assertThat(sourceWrite.json().path("error").asString()).contains(clusterUrl);
-  }
-
-  private static Process startSidecar(String clusterUrl) throws Exception {
-    return new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-Xmx256m",
-            "--enable-native-access=ALL-UNNAMED",
-            "-cp",
-            System.getProperty("java.class.path"),
-            Main.class.getName(),
-            "sidecar",
-            "--url",
-            clusterUrl,
-            "--port",
-            "0",
-            "--grpc-port",
-            "0")
-        .redirectError(ProcessBuilder.Redirect.INHERIT)
-        .start();
   }
 
   private static String formatPayment(String eventId) {

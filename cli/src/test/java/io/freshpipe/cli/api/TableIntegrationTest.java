@@ -9,9 +9,14 @@ import io.freshpipe.client.Table;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Tables on node processes, through HTTP, the Java client and the commands. */
@@ -101,6 +106,46 @@ class TableIntegrationTest extends SharedClusterTest {
     }
   }
 
+  @Test
+  void deletionOverHttpHidesTheRowsUpToItsVersion() throws Exception {
+    applyTable("hidden", ", version_field: tier");
+    String path = "/v1/tables/hidden/rows";
+    callRoute(
+        "POST",
+        path,
+        "[{\"id\": \"a\", \"category\": \"first\", \"tier\": 5}, {\"id\": \"a\", \"category\": \"second\", \"tier\": 5}]");
+    assertThat(callRoute("DELETE", path + "/a?version=4", "").status()).isEqualTo(200);
+    assertThat(readRow("hidden", "a").at("/features/category").asString()).isEqualTo("first");
+
+    callRoute("DELETE", path + "/a?version=7", "");
+    callRoute("POST", path, "{\"id\": \"a\", \"tier\": 6}");
+
+    assertThat(readRow("hidden", "a").path("exists").asBoolean(true)).isFalse();
+  }
+
+  @Test
+  void loadKeepsARowThatWasWrittenAfterItBegan(@TempDir Path directory) throws Exception {
+    applyTable("raced", "");
+    String path = "/v1/tables/raced/rows";
+    callRoute("POST", path, "{\"id\": \"earlier\", \"category\": \"direct\"}");
+    Path pipe = directory.resolve("rows.jsonl");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    var load =
+        new FutureTask<>(() -> fixture.runSuccessfully("table", "load", "raced", pipe.toString()));
+    Thread.ofPlatform().daemon().start(load);
+
+    // Opening the pipe waits for the command.
+    try (Writer writer = Files.newBufferedWriter(pipe)) {
+      callRoute("POST", path, "{\"id\": \"later\", \"category\": \"direct\"}");
+      writer.write(
+          "{\"id\": \"earlier\", \"category\": \"loaded\"}\n{\"id\": \"later\", \"category\": \"loaded\"}\n");
+    }
+    load.get();
+
+    assertThat(readRow("raced", "earlier").at("/features/category").asString()).isEqualTo("loaded");
+    assertThat(readRow("raced", "later").at("/features/category").asString()).isEqualTo("direct");
+  }
+
   private static void applyTable(String name, String settings) throws IOException {
     String file =
         "tables: {%s: {key: id, fields: {id: string, category: string, tier: long}%s}}"
@@ -113,11 +158,6 @@ class TableIntegrationTest extends SharedClusterTest {
   }
 
   private static JsonNode readRow(String table, String key) throws Exception {
-    String body =
-        "{\"reads\": [{\"table\": \"%s\", \"key\": \"%s\"}], \"timeout_ms\": 20000}"
-            .formatted(table, key);
-    JsonNode result = fixture.callRoute(2, "POST", "/v1/context", body).json().at("/results/0");
-    assertThat(result.path("status").asString()).as("%s", result).isEqualTo("FRESH");
-    return result;
+    return fixture.readFreshResult("table", table, key);
   }
 }

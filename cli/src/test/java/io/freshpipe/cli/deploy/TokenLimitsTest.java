@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.freshpipe.cli.Main;
+import io.freshpipe.cli.SidecarProcess;
 import io.freshpipe.cli.cluster.ClusterOptions;
 import io.freshpipe.cli.cluster.LocalCluster;
 import io.freshpipe.cli.cluster.LocalNode;
@@ -18,6 +19,9 @@ import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -140,6 +144,43 @@ class TokenLimitsTest {
   }
 
   @Test
+  void sidecarOverTlsServesOnlyItsTokensNames() throws Exception {
+    Process sidecar =
+        SidecarProcess.startProcess(
+            cluster.getNode(1).httpUrl(),
+            "--ca-file",
+            cluster.getSecrets().getCaFile().toString(),
+            "--token-file",
+            cluster.getSecrets().getTokenFile("team").toString(),
+            "--zone",
+            "east-1");
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      URI uri =
+          URI.create(sidecar.inputReader().readLine().replace("Listening on ", "") + "/v1/context");
+      List<String> answers = new ArrayList<>();
+      for (String stream : List.of("fraud_events", "payments")) {
+        String decision =
+            "{\"write\":{\"stream\":\"%s\",\"event\":%s},\"reads\":[{\"view\":\"fraud_cards\"}],\"timeout_ms\":20000}"
+                .formatted(stream, formatEvent("sidecar"));
+        answers.add(
+            http.send(
+                    HttpRequest.newBuilder(uri)
+                        .POST(HttpRequest.BodyPublishers.ofString(decision))
+                        .build(),
+                    HttpResponse.BodyHandlers.ofString())
+                .body());
+      }
+
+      assertThat(answers.get(0)).contains("FRESH", "ACCEPTED");
+      assertThat(answers.get(1)).contains("REJECTED", NAME_REFUSAL);
+    } finally {
+      sidecar.destroyForcibly();
+    }
+    assertThat(readCount("fraud_cards", "sidecar")).isEqualTo(1L);
+    assertThat(readCount("cards", "sidecar")).isEqualTo(0L);
+  }
+
+  @Test
   void commandsReadOnlyTheEventsOfTheTokensStreams() throws IOException {
     String output = root.resolve("events.jsonl").toString();
 
@@ -198,6 +239,7 @@ class TokenLimitsTest {
         "views: {fraud_leak: {version: 1, entity: card, features: {count: {stream: payments, function: count, window: 1h}}}}",
         "streams: {payments: {fields: {note: string}}}",
         "streams: {fraud_events: {fields: {note: string}, lookups: {note: {table: merchants, key: card_id, field: note}}}}",
+        "streams: {fraud_labels: {retention: 1d, fields: {card_id: string, paid_at: long}, keys: {card: card_id}, reference: {stream: payments, key: card_id, fields: {paid_at: event_time}}}}",
         "streams: {other: {retention: 1d, fields: {id: string}, keys: {card: id}}}",
         "tables: {other: {key: id, fields: {id: string, note: string}}}",
       })

@@ -1,6 +1,5 @@
 package io.freshpipe.client.routing;
 
-import java.util.function.IntSupplier;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.protocol.ByteReader;
@@ -17,17 +16,18 @@ import io.freshpipe.protocol.scan.RekeyRange;
 import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Scans the events of a {@link RekeyRange} that have one first key, and writes them under the added one. Leaders discard the copies that they have, so any node may repeat a range. See
+ * Scans the events of a {@link RekeyRange} that have one first key, and writes them under the added
+ * one. Leaders discard the copies that they have, so any node may repeat a range. See
  * journal/rekeying.md.
  */
 final class RekeyCopy {
@@ -67,7 +67,9 @@ final class RekeyCopy {
       RoutingCore core,
       Scheduler scheduler,
       RekeyRange range,
-      StreamSchema stream, IntSupplier runningCopyCount, Consumer<RekeyRange.Result> callback) {
+      StreamSchema stream,
+      IntSupplier runningCopyCount,
+      Consumer<RekeyRange.Result> callback) {
     this.core = core;
     this.scheduler = scheduler;
     this.range = range;

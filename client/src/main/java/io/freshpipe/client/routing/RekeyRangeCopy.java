@@ -1,11 +1,12 @@
 package io.freshpipe.client.routing;
 
-import java.util.ArrayDeque;
-import java.util.function.Consumer;
-import java.util.Deque;
-import org.jspecify.annotations.Nullable;
-import io.freshpipe.protocol.scan.RekeyRange;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.scan.RekeyRange;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Copies one {@link RekeyRange}, with a {@link RekeyCopy} for each earlier key of its stream. */
 final class RekeyRangeCopy {
   /**
@@ -24,7 +25,12 @@ final class RekeyRangeCopy {
   private long eventCount;
   private @Nullable String failure;
 
-  RekeyRangeCopy(RoutingCore core, Scheduler scheduler, RekeyRange range, StreamSchema stream, Consumer<RekeyRange.Result> callback) {
+  RekeyRangeCopy(
+      RoutingCore core,
+      Scheduler scheduler,
+      RekeyRange range,
+      StreamSchema stream,
+      Consumer<RekeyRange.Result> callback) {
     this.core = core;
     this.scheduler = scheduler;
     this.range = range;

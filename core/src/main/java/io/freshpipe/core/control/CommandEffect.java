@@ -300,6 +300,12 @@ record CommandEffect(
       long timeMillis,
       boolean hasFullHistory) {
     ViewEntry active = catalog.findView(view.definition().name(), Catalog.ACTIVE_VERSION);
+    CommandEffect effect = changeCatalog(subject + " is active", activateView(catalog, view));
+    // No option overrides a lookup's refusal, so that comes first.
+    CommandEffect refusal = TableCommands.findLookupRefusal(effect);
+    if (refusal != null) {
+      return refusal;
+    }
     if (!isForced && active != null && active.state() == ViewState.READY) {
       List<String> changes =
           PromotionCheck.findBreakingChanges(
@@ -311,7 +317,7 @@ record CommandEffect(
                 .formatted(subject, active.definition().version(), String.join("; ", changes)));
       }
     }
-    return changeCatalog(subject + " is active", activateView(catalog, view));
+    return effect;
   }
 
   private static CommandEffect dropView(String name, ClusterMetadata metadata) {

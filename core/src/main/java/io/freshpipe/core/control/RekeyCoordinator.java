@@ -37,7 +37,8 @@ public final class RekeyCoordinator {
   private static final long CHECKPOINT_INTERVAL_PER_PARTITION_NANOS =
       TimeUnit.MILLISECONDS.toNanos(10);
 
-  // The limit on a hold or a pass grows by its initial value in each interval without an end, up to a factor.
+  // The limit on a hold or a pass grows by its initial value in each interval without an end, up to
+  // a factor.
   private static final long MIN_HOLD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long HOLD_TIMEOUT_PER_PARTITION_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long HOLD_GROWTH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -49,7 +50,7 @@ public final class RekeyCoordinator {
   private static final long OFFER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   // No write waits for a handover's last pass, but it must end long before leaders stop staging.
-  private static final long MIN_PASS_LIMIT_NANOS =  TimeUnit.SECONDS.toNanos(3);
+  private static final long MIN_PASS_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final NodeTracker tracker;
   private final ErasureRepeater erasureRepeater = new ErasureRepeater();
@@ -244,7 +245,8 @@ public final class RekeyCoordinator {
     }
     if (!progress.holdsWrites()) {
       boolean canHandOver = metadata.featureLevel() >= FeatureLevels.FIFTH;
-      long maxPassNanos = canHandOver ? MIN_PASS_LIMIT_NANOS * schedule.computeFactor(nowNanos) : timeoutNanos / 2;
+      long maxPassNanos =
+          canHandOver ? MIN_PASS_LIMIT_NANOS * schedule.computeFactor(nowNanos) : timeoutNanos / 2;
       if (passNanos > maxPassNanos
           || nowNanos < schedule.retryDeadlineNanos
           || timeMillis == 0

@@ -6,6 +6,7 @@ import io.freshpipe.core.pipeline.PipelineException;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.TableSchema;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,15 +41,20 @@ final class TableCommands {
 
   /** Returns {@code effect}, or a refusal if it takes from a lookup what that reads. */
   static CommandEffect keepLookupSources(AdminCommand command, CommandEffect effect) {
+    boolean canRemoveSource =
+        command instanceof AdminCommand.ViewCommand
+            || command instanceof AdminCommand.DropView
+            || command instanceof AdminCommand.DropTable;
+    return canRemoveSource ? Objects.requireNonNullElse(findLookupRefusal(effect), effect) : effect;
+  }
+
+  static @Nullable CommandEffect findLookupRefusal(CommandEffect effect) {
     Catalog catalog = effect.catalog();
     try {
-      if (catalog != null
-          && (command instanceof AdminCommand.ViewCommand
-              || command instanceof AdminCommand.DropView
-              || command instanceof AdminCommand.DropTable)) {
+      if (catalog != null) {
         LookupCheck.checkLookups(catalog);
       }
-      return effect;
+      return null;
     } catch (PipelineException e) {
       return CommandEffect.changeNothing(
           Status.CONFLICT,

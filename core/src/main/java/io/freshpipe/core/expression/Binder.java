@@ -1,6 +1,5 @@
 package io.freshpipe.core.expression;
 
-import io.freshpipe.protocol.catalog.Lookup;
 import static io.freshpipe.core.expression.Suggestions.quoteText;
 import static io.freshpipe.core.expression.Terms.coerceTerm;
 import static io.freshpipe.core.expression.Terms.createCall;
@@ -14,6 +13,7 @@ import static io.freshpipe.protocol.catalog.FieldType.STRING;
 
 import io.freshpipe.core.expression.CompiledExpression.InputUse;
 import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.Lookup;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;

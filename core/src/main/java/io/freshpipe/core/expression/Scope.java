@@ -1,7 +1,7 @@
 package io.freshpipe.core.expression;
 
-import io.freshpipe.protocol.catalog.Lookup;
 import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.Lookup;
 import io.freshpipe.protocol.catalog.TimeZoneRules;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +31,6 @@ public record Scope(
    *     {@link Lookup#NO_FAILURE_INDEX}
    */
   public record Variable(String name, FieldType type, boolean isList, int failureIndex) {
-    
 
     public Variable(String name, FieldType type, boolean isList) {
       this(name, type, isList, Lookup.NO_FAILURE_INDEX);

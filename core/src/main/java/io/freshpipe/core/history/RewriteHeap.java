@@ -32,11 +32,14 @@ record RewriteHeap(long inputBytes, int fieldCount) {
     return new RewriteHeap(maxBytes, maxFieldCount);
   }
 
-  /** No summary marks key entries, but only a second entry gives a record over 3 bytes of filters. */
+  /**
+   * No summary marks key entries, but only a second entry gives a record over 3 bytes of filters.
+   */
   static long estimateFilterBytes(SectionSummary section) {
     long storedBytes = section.filters().stream().mapToLong(FilterSummary::getSizeBytes).sum();
     boolean mayHaveKeys = storedBytes > 3 * section.recordCount();
-    return section.recordCount() * (FILTER_BYTES_PER_RECORD + (mayHaveKeys ? KEY_FILTER_BYTES_PER_RECORD : 0));
+    return section.recordCount()
+        * (FILTER_BYTES_PER_RECORD + (mayHaveKeys ? KEY_FILTER_BYTES_PER_RECORD : 0));
   }
 
   /** Returns the heap of a section's output, which the search before it may use. */

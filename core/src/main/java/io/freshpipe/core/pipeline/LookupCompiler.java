@@ -144,13 +144,16 @@ public final class LookupCompiler {
       throw value.createError(
           "a lookup fills a new field, but earlier events have their own values in this one; add a field with another name");
     } else {
-      lookups.add(readLookup(value, fieldIndex, addFailureField(fields, fieldIndex, previousFieldCount, value)));
+      lookups.add(
+          readLookup(
+              value, fieldIndex, addFailureField(fields, fieldIndex, previousFieldCount, value)));
       value.requireSize(lookups.size(), MAX_LOOKUPS);
     }
   }
 
   /**
-   * Adds the failure field of {@code fieldIndex} to {@code fields}, and returns its index. The file may declare it too, as {@code pipeline show} does, at {@code minIndex} or later.
+   * Adds the failure field of {@code fieldIndex} to {@code fields}, and returns its index. The file
+   * may declare it too, as {@code pipeline show} does, at {@code minIndex} or later.
    */
   static int addFailureField(List<Field> fields, int fieldIndex, int minIndex, YamlValue value) {
     Field field = fields.get(fieldIndex);
@@ -158,8 +161,7 @@ public final class LookupCompiler {
     for (int index = 0; index < fields.size(); index++) {
       Field other = fields.get(index);
       if (other.name().equalsIgnoreCase(name)) {
-        if (index < minIndex || other.type() != FieldType.BOOLEAN
-            || !other.name().equals(name)) {
+        if (index < minIndex || other.type() != FieldType.BOOLEAN || !other.name().equals(name)) {
           throw value.createError(
               "the lookup needs a new boolean field "
                   + quoteText(name)
@@ -204,7 +206,8 @@ public final class LookupCompiler {
   private KeyExpression translateKey(YamlValue value) {
     try {
       return KeyTranslator.translateKey(
-          value.readText(), ViewScopes.createStreamScope(stream.withLookups(List.of()).withReference(null)));
+          value.readText(),
+          ViewScopes.createStreamScope(stream.withLookups(List.of()).withReference(null)));
     } catch (ExpressionException e) {
       throw value.createError(e.getMessage());
     }

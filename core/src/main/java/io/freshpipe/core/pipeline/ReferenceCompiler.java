@@ -1,10 +1,9 @@
 package io.freshpipe.core.pipeline;
 
-import java.util.ArrayList;
-import io.freshpipe.core.expression.ExpressionCompiler;
-import io.freshpipe.core.expression.Scope;
 import static io.freshpipe.core.expression.Suggestions.quoteText;
 
+import io.freshpipe.core.expression.ExpressionCompiler;
+import io.freshpipe.core.expression.Scope;
 import io.freshpipe.core.expression.Suggestions;
 import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -14,6 +13,7 @@ import io.freshpipe.protocol.catalog.Lookup;
 import io.freshpipe.protocol.catalog.StreamReference;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.TableSchema;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -39,7 +39,10 @@ final class ReferenceCompiler {
     StreamSchema result = stream;
     YamlValue reference = section.findValue("reference");
     if (reference != null) {
-      result = result.withReference(readReference(reference)).withFieldsAndKeys(List.copyOf(fields), stream.keys());
+      result =
+          result
+              .withReference(readReference(reference))
+              .withFieldsAndKeys(List.copyOf(fields), stream.keys());
       requireUnchanged(isNew || result.equals(stream), reference);
     }
     YamlValue timeField = section.findValue("window_time_field");
@@ -99,7 +102,12 @@ final class ReferenceCompiler {
       if (copy.hasFailureField()
           && (name.equals(result.windowTimeField())
               || result.keys().stream().anyMatch(key -> key.fieldIndex() == index)
-              || result.getLookups().stream().anyMatch(lookup -> ExpressionCompiler.analyze(lookup.key().sql(), scope).inputIndexes().contains(index)))) {
+              || result.getLookups().stream()
+                  .anyMatch(
+                      lookup ->
+                          ExpressionCompiler.analyze(lookup.key().sql(), scope)
+                              .inputIndexes()
+                              .contains(index)))) {
         throw value.createError(
             "field %s is the copy of a lookup, which can fail, so it cannot be a key, the window_time_field or in a lookup's key"
                 .formatted(quoteText(name)));
@@ -140,10 +148,16 @@ final class ReferenceCompiler {
     if (copies.isEmpty()) {
       throw value.createError("'fields' requires at least one entry, such as {card_id: card_id}");
     }
-    StreamReference unlinked = new StreamReference(target.name(), targetKey.entityId(), keyIndex, copies);
+    StreamReference unlinked =
+        new StreamReference(target.name(), targetKey.entityId(), keyIndex, copies);
     // A reference that was stored without links keeps its meaning.
-    return unlinked.equals(stream.reference()) ? unlinked :
-        new StreamReference(target.name(), targetKey.entityId(), keyIndex, linkFailureFields(copies, target, value));
+    return unlinked.equals(stream.reference())
+        ? unlinked
+        : new StreamReference(
+            target.name(),
+            targetKey.entityId(),
+            keyIndex,
+            linkFailureFields(copies, target, value));
   }
 
   /**
@@ -158,7 +172,10 @@ final class ReferenceCompiler {
       int sourceIndex = target.findFailureIndex(copy.sourceIndex());
       if (sourceIndex != Lookup.NO_FAILURE_INDEX) {
         StreamReference.Copy failure =
-            result.stream().filter(each -> each.sourceIndex() == sourceIndex).findFirst().orElse(null);
+            result.stream()
+                .filter(each -> each.sourceIndex() == sourceIndex)
+                .findFirst()
+                .orElse(null);
         if (failure == null) {
           failure = new StreamReference.Copy(addFailureField(copy, result, value), sourceIndex);
           result.add(failure);
@@ -170,7 +187,8 @@ final class ReferenceCompiler {
     return List.copyOf(result);
   }
 
-  private int addFailureField(StreamReference.Copy copy, List<StreamReference.Copy> copies, YamlValue value) {
+  private int addFailureField(
+      StreamReference.Copy copy, List<StreamReference.Copy> copies, YamlValue value) {
     int index = LookupCompiler.addFailureField(fields, copy.fieldIndex(), 0, value);
     if (stream.isLookedUp(index) || copies.stream().anyMatch(each -> each.fieldIndex() == index)) {
       throw value.createError(

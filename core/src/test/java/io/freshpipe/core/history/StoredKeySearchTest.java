@@ -50,7 +50,8 @@ class StoredKeySearchTest {
           .hasSizeBetween(
               hasIdKeys ? RECORD_COUNT : keys.size(), hasIdKeys ? RECORD_COUNT + 50 : keys.size());
     }
-    assertThat(RewriteHeap.estimateFilterBytes(range.getSegment().getSummary().sections().getFirst()))
+    assertThat(
+            RewriteHeap.estimateFilterBytes(range.getSegment().getSummary().sections().getFirst()))
         .isEqualTo(RECORD_COUNT * (hasIdKeys ? 30L : 20L));
   }
 }

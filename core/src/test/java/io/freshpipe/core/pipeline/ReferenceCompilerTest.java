@@ -1,19 +1,19 @@
 package io.freshpipe.core.pipeline;
 
-import io.freshpipe.protocol.ByteReader;
-import java.util.List;
-import io.freshpipe.protocol.catalog.StreamSchema;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamExtensions;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import java.util.HexFormat;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReferenceCompilerTest {
   private static final Catalog CATALOG =
@@ -54,7 +54,9 @@ class ReferenceCompilerTest {
       """;
 
   @ParameterizedTest
-  @CsvSource(delimiter = ';', value = {"''; origin_failed", ", is_unknown: country_failed; is_unknown"})
+  @CsvSource(
+      delimiter = ';',
+      value = {"''; origin_failed", ", is_unknown: country_failed; is_unknown"})
   void copyOfALookedUpFieldIsLinkedToACopyOfItsFailureField(String ownCopy, String failureField) {
     String file = DISPUTES.formatted(ownCopy);
     Catalog catalog = PipelineCompiler.apply(CATALOG, file, 0).catalog();
@@ -63,10 +65,14 @@ class ReferenceCompilerTest {
     assertThat(disputes.fields().get(disputes.findFailureIndex(2)).name()).isEqualTo(failureField);
     assertThat(disputes.isFilled(disputes.findFailureIndex(2))).isTrue();
     assertThat(PipelineCompiler.apply(catalog, file, 0).changes()).isEmpty();
-    assertThat(PipelineCompiler.apply(catalog, PipelineFormatter.formatCatalog(catalog), 0).changes()).isEmpty();
+    assertThat(
+            PipelineCompiler.apply(catalog, PipelineFormatter.formatCatalog(catalog), 0).changes())
+        .isEmpty();
     ByteWriter output = new ByteWriter();
     StreamExtensions.writeExtensions(List.of(disputes), output);
-    assertThat(StreamExtensions.readExtensions(List.of(disputes.withReference(null)), new ByteReader(output.toByteArray())))
+    assertThat(
+            StreamExtensions.readExtensions(
+                List.of(disputes.withReference(null)), new ByteReader(output.toByteArray())))
         .containsExactly(disputes);
   }
 
@@ -76,9 +82,11 @@ class ReferenceCompilerTest {
     String file =
         "streams: {appeals: {retention: 1d, fields: {card: string, origin_copy: string}, keys: {card: card}, reference: {stream: disputes, key: card, fields: {origin_copy: origin}}}}";
 
-    StreamSchema appeals = PipelineCompiler.apply(catalog, file, 0).catalog().requireStream("appeals");
+    StreamSchema appeals =
+        PipelineCompiler.apply(catalog, file, 0).catalog().requireStream("appeals");
 
-    assertThat(appeals.fields().get(appeals.findFailureIndex(1)).name()).isEqualTo("origin_copy_failed");
+    assertThat(appeals.fields().get(appeals.findFailureIndex(1)).name())
+        .isEqualTo("origin_copy_failed");
   }
 
   @ParameterizedTest
@@ -89,9 +97,14 @@ class ReferenceCompilerTest {
         "keys: {card: card}\n    lookups: {age: {table: networks, key: origin, field: since}}"
       })
   void refusesAUseOfACopiedLookupThatWouldHideItsFailure(String settings) {
-    String file = DISPUTES.formatted("").replace("keys: {card: card}", settings).replace("is_unknown: boolean", "age: long");
+    String file =
+        DISPUTES
+            .formatted("")
+            .replace("keys: {card: card}", settings)
+            .replace("is_unknown: boolean", "age: long");
 
-    assertThatThrownBy(() -> PipelineCompiler.apply(CATALOG, file, 0)).hasMessageContaining("is the copy of a lookup");
+    assertThatThrownBy(() -> PipelineCompiler.apply(CATALOG, file, 0))
+        .hasMessageContaining("is the copy of a lookup");
   }
 
   @Test

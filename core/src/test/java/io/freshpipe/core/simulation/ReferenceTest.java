@@ -36,7 +36,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a reversal copies from its payment, and the bucket in which it counts. */
 class ReferenceTest {
@@ -318,7 +317,9 @@ class ReferenceTest {
     assertThat(features.getValue("unknown_count")).isEqualTo(1L);
     assertThat(features.getIncompleteFeatures()).containsExactly("score_sum");
     cluster.runSeconds(100);
-    nodes.applyPipeline(1, "views: {replayed: {version: 1, entity: card, features: {score_sum: {stream: disputes, function: sum, value: score, window: 8d}}}}");
+    nodes.applyPipeline(
+        1,
+        "views: {replayed: {version: 1, entity: card, features: {score_sum: {stream: disputes, function: sum, value: score, window: 8d}}}}");
     nodes.waitUntilReady("replayed", 1);
     assertThat(readFeatures("replayed", "c").getIncompleteFeatures()).containsExactly("score_sum");
   }

@@ -58,8 +58,6 @@ public record Lookup(
     return !isRemoved && record.isNull(failureFieldIndex);
   }
 
-  
-
   /** Delimited, so that a later release can append optional fields. */
   void writeTo(ByteWriter output) {
     int start = output.beginDelimited();

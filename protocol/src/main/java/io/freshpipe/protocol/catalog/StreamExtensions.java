@@ -73,7 +73,8 @@ public final class StreamExtensions {
     if (timeField != null) {
       output.writeField(WINDOW_TIME_TAG, () -> output.writeString(timeField));
     }
-    if (reference != null && reference.copies().stream().anyMatch(StreamReference.Copy::hasFailureField)) {
+    if (reference != null
+        && reference.copies().stream().anyMatch(StreamReference.Copy::hasFailureField)) {
       output.writeField(COPIED_FAILURES_TAG, () -> reference.writeFailureFields(output));
     }
   }

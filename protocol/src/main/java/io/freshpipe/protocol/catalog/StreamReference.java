@@ -68,14 +68,15 @@ public record StreamReference(String stream, int entityId, int keyFieldIndex, Li
         input.readList(() -> new Copy(input.readVarInt(), input.readVarInt() - 1)));
   }
 
-
   void writeFailureFields(ByteWriter output) {
     copies.forEach(copy -> output.writeVarLong(copy.failureFieldIndex() + 1L));
   }
 
   StreamReference readFailureFields(ByteReader input) {
-    return new StreamReference(stream, entityId, keyFieldIndex,
+    return new StreamReference(
+        stream,
+        entityId,
+        keyFieldIndex,
         copies.stream().map(copy -> copy.withFailureFieldIndex(input.readVarInt() - 1)).toList());
   }
-
 }

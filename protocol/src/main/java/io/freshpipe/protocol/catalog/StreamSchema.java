@@ -273,13 +273,16 @@ public record StreamSchema(
    * one that it was copied from; or {@link Lookup#NO_FAILURE_INDEX}.
    */
   public int findFailureIndex(int fieldIndex) {
-    for (StreamReference.Copy copy : reference == null ? List.<StreamReference.Copy>of() : reference.copies()) {
+    for (StreamReference.Copy copy :
+        reference == null ? List.<StreamReference.Copy>of() : reference.copies()) {
       if (copy.fieldIndex() == fieldIndex) {
         return copy.failureFieldIndex();
       }
     }
     Lookup lookup = findLookup(fieldIndex);
-    return lookup != null && lookup.fieldIndex() == fieldIndex ? lookup.failureFieldIndex() : Lookup.NO_FAILURE_INDEX;
+    return lookup != null && lookup.fieldIndex() == fieldIndex
+        ? lookup.failureFieldIndex()
+        : Lookup.NO_FAILURE_INDEX;
   }
 
   public boolean isLookedUp(int fieldIndex) {

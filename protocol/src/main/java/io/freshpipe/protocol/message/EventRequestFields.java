@@ -112,7 +112,9 @@ public final class EventRequestFields {
           field, "matches several fields of stream " + stream.name() + "; use an exact name");
     }
     int failureIndex = stream.findFailureIndex(source);
-    if (failureIndex != Lookup.NO_FAILURE_INDEX && !event.isNull(failureIndex) && event.getBoolean(failureIndex)) {
+    if (failureIndex != Lookup.NO_FAILURE_INDEX
+        && !event.isNull(failureIndex)
+        && event.getBoolean(failureIndex)) {
       return createInvalidValue(field, "is taken from the event, whose lookup of it failed");
     }
     Object value = readValue(source, field.type(), event);
