@@ -80,10 +80,10 @@ final class AttemptSchedule {
     return pendingAttempts.size() == attemptCount ? Fallback.UNANSWERED : Fallback.FAILED;
   }
 
-  void restartRound(long now) {
+  void restartRound(long attemptAt) {
     triedNodes.clear();
     respondedNodes.clear();
-    nextAttemptAt = now;
+    nextAttemptAt = attemptAt;
   }
 
   void recordAttempt(ReadAttempt attempt, long now) {
@@ -233,8 +233,8 @@ final class AttemptSchedule {
   }
 
   /**
-   * A fallback that waits for the budget ends too late. Only in an overload is a {@code latest}
-   * read not worth the positions that its polls displace.
+   * The polls of a {@code latest} read cost several frames. Timely answers pay those back, so the
+   * budget limits only the fallbacks of an overload, which end too late.
    */
   private double computeFallbackShare(List<Integer> candidates, long now) {
     if (!read.isLatest()) {
@@ -244,7 +244,7 @@ final class AttemptSchedule {
     }
     return selector.areAllSaturated(candidates, now)
         ? AttemptBudget.RETRY_SHARE
-        : AttemptBudget.UNLIMITED_SHARE;
+        : AttemptBudget.FALLBACK_SHARE;
   }
 
   /** Returns whether a replica has recently failed, or given a bound that the sum makes stale. */

@@ -231,6 +231,22 @@ final class ClockReadings {
     return requestReadings(peerIds, needsAll, share);
   }
 
+  /** Asks a node that has recently answered, since all of an answer's peers may be stalled. */
+  void requestOutsideReading(RemoteClock node, ClockBaselines baselines) {
+    RemoteClock outside =
+        clocks
+            .getRecentClocks()
+            .findClock(
+                clock ->
+                    clock.isOnOtherMachineThan(node.getMachineId())
+                        && isResponsive(clock.nodeId)
+                        && baselines.peers().stream()
+                            .noneMatch(peer -> peer.nodeId() == clock.nodeId));
+    if (outside != null && !outside.hasReadingSince(startedAt)) {
+      tryRequestReading(outside, UNLIMITED_SHARE);
+    }
+  }
+
   private boolean requestReadings(List<Integer> nodeIds, boolean needsAll, double share) {
     for (int nodeId : nodeIds) {
       RemoteClock clock = clocks.getClock(nodeId);

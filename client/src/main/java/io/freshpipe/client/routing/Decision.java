@@ -4,7 +4,6 @@ import static io.freshpipe.client.routing.ReadResults.UNKNOWN_PARTITION;
 import static io.freshpipe.client.routing.ReadResults.createRefusal;
 import static io.freshpipe.client.routing.ReadResults.createSkippedResult;
 
-import io.freshpipe.client.Consistency;
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.DecisionTrace.Shedding;
 import io.freshpipe.client.KeyRead;
@@ -208,7 +207,7 @@ final class Decision {
         shedReason != null
             && (isCallLate
                 || write == null
-                || (!hasSessionFallback() && !write.hasSpareReplicas(now)));
+                || (!DecisionWrite.hasSessionFallback(options) && !write.hasSpareReplicas(now)));
     Map<EntityKey, PendingRead> lastReadByKey =
         reads.size() > MAX_SEARCHED_READS ? new HashMap<>() : null;
     for (int i = 0; i < reads.size() && !isSessionReset; i++) {
@@ -286,12 +285,11 @@ final class Decision {
     if (shedReason != null) {
       event.shedEvent(shedReason, startedAt, this::findRemovedName);
     } else {
-      if (hasSessionFallback()) {
+      if (DecisionWrite.hasSessionFallback(options)) {
         // The other keys' positions then give a fallback its second clock.
         lastReadings = createReadings(context.scheduler().getNow());
       }
-      event.sendEvent(
-          session, options.timeout(), startedAt, times, this::findRemovedName, advanceRequester);
+      event.sendEvent(session, options, startedAt, times, this::findRemovedName, advanceRequester);
     }
   }
 
@@ -501,11 +499,17 @@ final class Decision {
     }
     times.recordSettlement(now);
     if (orderDeadline == Long.MAX_VALUE && !results.isEmpty()) {
-      long remainingNanos = deadline - now;
+      long freshNanos = Long.MAX_VALUE;
       for (PendingRead read : pendingReads) {
-        remainingNanos = Math.min(remainingNanos, read.computeRemainingFreshNanos(now));
+        freshNanos = Math.min(freshNanos, read.computeRemainingFreshNanos(now));
       }
-      orderDeadline = now + remainingNanos / 2;
+      // An earlier decision with the same timeout ends first, and then keeps its positions.
+      long remainingNanos = deadline - now;
+      long waitNanos =
+          Math.max(
+              remainingNanos / 2,
+              write == null ? 0 : Math.min(remainingNanos, DeliveryOrder.MAX_DELAY_NANOS));
+      orderDeadline = now + Math.min(waitNanos, freshNanos / 2);
       // After a fault has delayed this call, the others resume over a similar time.
       slowCallDeadline =
           Math.min(orderDeadline, now + DeliveryOrder.MAX_DELAY_NANOS + (now - startedAt));
@@ -558,11 +562,6 @@ final class Decision {
   private ClockReadings createReadings(long now) {
     return new ClockReadings(
         context, now, selector.getHedgeDelay(false), options.maxStaleness().toNanos());
-  }
-
-  private boolean hasSessionFallback() {
-    return options.fallback() == Consistency.SESSION
-        && options.consistency() == Consistency.SESSION;
   }
 
   private ReadResult refuseUnroutedRead(KeyRead read) {

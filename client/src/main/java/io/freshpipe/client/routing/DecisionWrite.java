@@ -1,5 +1,6 @@
 package io.freshpipe.client.routing;
 
+import io.freshpipe.client.Consistency;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.EncodedEvent.KeyRecord;
 import io.freshpipe.client.EventEncoder;
@@ -7,6 +8,7 @@ import io.freshpipe.client.KeyListener;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.Limits;
 import io.freshpipe.client.ReadArgumentEncoder;
+import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
@@ -34,7 +36,10 @@ final class DecisionWrite implements RecordListener, KeyListener {
   private static final long MAX_ANSWER_WAIT_NANOS = Limits.STALENESS_BUDGET.toNanos() / 8 * 7;
 
   /** A {@code latest} read takes two round trips, and may need a hedge. */
-  private static final long FALLBACK_NANOS = 50 * Scheduler.MILLISECOND;
+  private static final long LATEST_READ_NANOS = 50 * Scheduler.MILLISECOND;
+
+  /** A {@code session} read may need two hedges. */
+  private static final long SESSION_READ_NANOS = 40 * Scheduler.MILLISECOND;
 
   private record EntityRead(String entity, PositionRead read) {}
 
@@ -53,6 +58,7 @@ final class DecisionWrite implements RecordListener, KeyListener {
   private long sentAt;
   private long encodedVersion;
   private long recordsChangedAt = Scheduler.DISTANT_PAST;
+  private boolean hasSessionFallback;
   private boolean isOverdue;
   private boolean isAcknowledgmentWithdrawn;
   private long deadline = Long.MAX_VALUE;
@@ -136,6 +142,11 @@ final class DecisionWrite implements RecordListener, KeyListener {
   /** Returns whether an answer for {@code view} can depend on its read's event. */
   static boolean usesEventFields(ViewDefinition view) {
     return !view.request().isEmpty() || !view.groupBy().isEmpty();
+  }
+
+  static boolean hasSessionFallback(ReadOptions options) {
+    return options.fallback() == Consistency.SESSION
+        && options.consistency() == Consistency.SESSION;
   }
 
   /** Returns whether a newer catalog or cluster time could make an invalid event valid. */
@@ -392,12 +403,13 @@ final class DecisionWrite implements RecordListener, KeyListener {
   /** {@code newReadValidator} returns why the current catalog cannot serve a read, or null. */
   void sendEvent(
       Session session,
-      Duration timeout,
+      ReadOptions options,
       long calledAt,
       DecisionTimes newTimes,
       Supplier<@Nullable String> newReadValidator,
       Runnable newChangeListener) {
     times = newTimes;
+    hasSessionFallback = hasSessionFallback(options);
     readValidator = newReadValidator;
     changeListener = newChangeListener;
     String error = event.getError();
@@ -411,7 +423,10 @@ final class DecisionWrite implements RecordListener, KeyListener {
     operation =
         router.write(
             List.of(event),
-            WriteOptions.DEFAULT.withSession(session).withTimeout(timeout).withKeyListener(this),
+            WriteOptions.DEFAULT
+                .withSession(session)
+                .withTimeout(options.timeout())
+                .withKeyListener(this),
             calledAt,
             this,
             results -> {
@@ -445,12 +460,14 @@ final class DecisionWrite implements RecordListener, KeyListener {
   }
 
   /**
-   * The last quarter of the time is for fallbacks. Of a short timeout they get up to half, unless
-   * most acknowledgments take nearly that long.
+   * The last quarter of the time is for fallbacks. Of a short timeout they get up to half, except
+   * for {@code latest} ones while most acknowledgments take nearly that long.
    */
   private long computeOverdueAt() {
-    long earliestAt = deadline - Math.min(FALLBACK_NANOS, (deadline - sentAt) / 2);
-    long unusualAt = sentAt + 2 * router.getAcknowledgmentTimes().getMedian();
+    long leadNanos = hasSessionFallback ? SESSION_READ_NANOS : LATEST_READ_NANOS;
+    long earliestAt = deadline - Math.min(leadNanos, (deadline - sentAt) / 2);
+    long unusualAt =
+        sentAt + (hasSessionFallback ? 0 : 2 * router.getAcknowledgmentTimes().getMedian());
     return Math.min(deadline - (deadline - sentAt) / 4, Math.max(earliestAt, unusualAt));
   }
 

@@ -85,7 +85,7 @@ final class LeaderProber {
    * A leader that commits other writes would refuse this one if it had lost the partition. Probes
    * for each of its slow partitions would only add to an overload.
    */
-  private void probeUnlessLeaderIsBusy() {
+  void probeUnlessLeaderIsBusy() {
     long now = context.scheduler().getNow();
     int leaderId = writer.getLeaderId();
     WriteBatch batch = writer.findBatch();
@@ -103,7 +103,7 @@ final class LeaderProber {
     }
   }
 
-  void probeReplicas() {
+  private void probeReplicas() {
     WriteBatch batch = writer.findBatch();
     int leaderId = writer.getLeaderId();
     long probedAt = context.scheduler().getNow();

@@ -237,7 +237,7 @@ final class PartitionWriter {
    */
   private void abandonBatch() {
     if (isActive && !context.scheduler().isClosed()) {
-      prober.probeReplicas();
+      prober.probeUnlessLeaderIsBusy();
     }
     leaderId = route.leaderId;
     startNextBatch();
@@ -434,7 +434,10 @@ final class PartitionWriter {
     switch (failure.code()) {
       case INVALID_REQUEST, FORBIDDEN -> {
         boolean isNeverApplied = --sentBatch.ambiguousAttemptCount == 0;
-        if (failure.code() == ErrorCode.INVALID_REQUEST && sentBatch.records.size() > 1) {
+        // A token is forbidden whole streams.
+        if (failure.code() == ErrorCode.INVALID_REQUEST
+            ? sentBatch.records.size() > 1
+            : sentBatch.hasSeveralStreams()) {
           queue.recordInvalidBatch(sentBatch.records.size());
           requeueRecords(sentBatch);
           startNextBatch();

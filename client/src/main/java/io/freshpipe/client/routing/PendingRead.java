@@ -271,7 +271,8 @@ final class PendingRead {
       failures.recordError(bestAnswer.nodeId(), "it answered before the event was acknowledged");
       unacknowledgedAnswer = bestAnswer;
       bestAnswer = null;
-      restartRound(now);
+      // The position usually follows the acknowledgment at once.
+      restartRound(findPendingPosition() == null ? now : now + OVERDUE_DELAY_NANOS);
     }
     if (bestAnswer != null
         && eventRecord != null
@@ -610,6 +611,9 @@ final class PendingRead {
 
   private void recordFirstAnswer(ReadAttempt attempt, long now) {
     long sentAt = attempt.getSentAt();
+    if (positionRead != null && isLatest) {
+      positionRead.recordFallbackAnswer(now);
+    }
     graceEndsAt = now + GRACE_PERIOD_NANOS + 2 * selector.getHedgeDelay(isLatest);
     selector.recordRoundTrip(isLatest, attempt.getRoundTripNanos());
     if (sentAt > attempts.getFirstAttemptAt()) {
@@ -662,15 +666,17 @@ final class PendingRead {
     }
   }
 
-  private void restartRound(long now) {
+  private void restartRound(long attemptAt) {
     hasGivenUp = false;
-    attempts.restartRound(now);
+    attempts.restartRound(attemptAt);
   }
 
   private boolean hasFresherReplica(long boundNanos, long now) {
     return attempts.listUntriedReplicas().stream()
         .anyMatch(
-            nodeId -> selector.assessPenalty(nodeId, target.getPartition(), now) < boundNanos / 2);
+            nodeId ->
+                selector.assessPenaltyWithDistance(nodeId, target.getPartition(), now)
+                    < boundNanos / 2);
   }
 
   private boolean isViewReady() {

@@ -129,6 +129,13 @@ final class PositionRead {
         floor, DeliveryOrder.UNKNOWN_OFFSET, firstSendOffset, /* isPosition= */ true);
   }
 
+  /** A {@code latest} fallback that could have replaced the position was not futile. */
+  void recordFallbackAnswer(long now) {
+    if (isOverdue && now < deadline) {
+      context.attemptBudget().recordWin(/* showsSpareCapacity= */ false);
+    }
+  }
+
   /** Lets a retry of the event continue this call. */
   void recordFirstSend(long now) {
     session.recordFirstSend(floor, record, firstSendOffset, now);

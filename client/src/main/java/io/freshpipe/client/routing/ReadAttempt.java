@@ -336,6 +336,8 @@ final class ReadAttempt {
     } else if (isResent) {
       completeCheck();
     } else if (areReadingsLate && budget.tryAcquire(computeHedgeShare(), scheduler.getNow())) {
+      readings.requestOutsideReading(
+          node, Objects.requireNonNull(unverifiedAnswer).clockBaselines());
       startFallback();
     } else {
       if (areReadingsLate) {

@@ -1,6 +1,9 @@
 package io.freshpipe.client.routing;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes that last sent a clock reading. For a busy client of a large cluster, the answers of
@@ -30,6 +33,11 @@ final class RecentClocks {
   /** Returns whether {@link #CAPACITY} nodes have sent a reading after {@code instant}. */
   boolean isRenewedSince(long instant) {
     return size == CAPACITY && receivedAt[CAPACITY - 1] > instant;
+  }
+
+  /** Returns the newest clock that {@code filter} accepts, or null. */
+  @Nullable RemoteClock findClock(Predicate<RemoteClock> filter) {
+    return Arrays.stream(clocks, 0, size).filter(filter).findFirst().orElse(null);
   }
 
   /** Adds the clocks that have a reading from after {@code instant}, without repeating one. */

@@ -174,6 +174,12 @@ final class ReplicaSelector {
         + getPartitionLagNanos(nodeId, partition, now);
   }
 
+  /** A distance counts as a slow answer does, so a far replica is worse than one that lags. */
+  long assessPenaltyWithDistance(int nodeId, int partition, long now) {
+    return assessPenalty(nodeId, partition, now)
+        + computeLatencyPenalty(context.remoteClocks().getDistances().getDistanceNanos(nodeId));
+  }
+
   /**
    * Returns whether requests queue at a node for so long that a hedge there would gain little. One
    * budget for all nodes would otherwise let the hedges of a busy key keep its nodes overloaded.
@@ -227,7 +233,7 @@ final class ReplicaSelector {
     List<Integer> healthiest = new ArrayList<>(candidates.size());
     long lowestPenalty = Long.MAX_VALUE;
     for (Integer nodeId : candidates) {
-      long penalty = assessPenalty(nodeId, partition, now) + distances.getDistanceNanos(nodeId);
+      long penalty = assessPenaltyWithDistance(nodeId, partition, now);
       if (penalty < lowestPenalty) {
         lowestPenalty = penalty;
         healthiest.clear();

@@ -138,6 +138,10 @@ final class WriteBatch {
     return abandonedPrefixLength == records.size();
   }
 
+  boolean hasSeveralStreams() {
+    return streams.stream().anyMatch(each -> each.streamId() != streams.get(0).streamId());
+  }
+
   void forgetTerm(int nodeId) {
     termsByNode.remove(nodeId);
   }

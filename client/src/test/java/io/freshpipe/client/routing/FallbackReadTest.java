@@ -69,6 +69,19 @@ class FallbackReadTest {
   }
 
   @Test
+  void lateRecordOfALeaderThatAcknowledgesOthersCausesNoProbe() {
+    cluster.awaitDecision(90);
+    cluster.getNode(1).delay = 100 * MILLISECOND;
+    long frameCount = cluster.core.getMetrics(0).sentFrameCount();
+
+    cluster.awaitDecision(90);
+    cluster.runFor(200);
+
+    // The write, and the fallback.
+    assertThat(cluster.core.getMetrics(0).sentFrameCount()).isEqualTo(frameCount + 2);
+  }
+
+  @Test
   void slowLeaderGetsNoLatestRead() {
     cluster.getNode(1).delay = 200 * MILLISECOND;
 

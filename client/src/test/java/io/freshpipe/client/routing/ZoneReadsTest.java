@@ -10,6 +10,7 @@ import io.freshpipe.client.ReadStatus;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,6 +41,26 @@ class ZoneReadsTest {
     localNode.delay = 0;
     cluster.runFor(3000);
     assertThat(readDecisions()).containsOnly(localNodeId);
+  }
+
+  @Test
+  void laggingReplicaIsPreferredToAFarOne() {
+    cluster =
+        new FakeCluster(
+            NodeAddress.NO_NODE,
+            "zone-1",
+            node -> {
+              node.offeredTable =
+                  FakeCluster.createTable(1).withZones(List.of("zone-1", "zone-2", "zone-3"));
+              node.delay = node.id == 1 ? 0 : 70 * MILLISECOND;
+            });
+    cluster.needsSecondClock = false;
+    cluster.core.read(List.of(new KeyRead("cards", "c")), ReadOptions.DEFAULT, decision -> {});
+    cluster.runFor(3000);
+
+    cluster.getNode(1).bound = 600 * MILLISECOND;
+
+    assertThat(readDecisions()).containsOnly(1);
   }
 
   /** Returns the answering nodes of 100 fresh decisions. */

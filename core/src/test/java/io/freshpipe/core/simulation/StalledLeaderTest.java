@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.Consistency;
 import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.MissedPosition;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
@@ -55,6 +56,9 @@ class StalledLeaderTest {
 
     assertThat(decisions).allMatch(decision -> decision.getStatus() == ReadStatus.FRESH);
     assertThat(decisions).allMatch(decision -> decision.waitedMillis() <= 90);
+    assertThat(decisions)
+        .flatMap(decision -> decision.trace().missedPositions())
+        .noneMatch(missed -> missed.cause() == MissedPosition.Cause.OVERTAKEN);
     assertThat(decisions).anyMatch(decision -> !decision.write().isAcknowledged());
     checkAcknowledgedEvents(decisions);
   }
