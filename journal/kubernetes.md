@@ -15,6 +15,7 @@ One StatefulSet, with Jobs for the two phases that create volumes. An init conta
 | Where does a zone come from? | The Node's label, at each start. The cluster is formatted with one zone, and then separates the replicas. | `init --zones`: a StatefulSet cannot pin a pod to a zone, and a replaced volume may be in another. |
 | Who knows that a node is drained? | A hook asks the cluster, with a token that can read only the status. | A template cannot reach the cluster, and a pod's readiness proves nothing. |
 | `helm rollback`? | The same hook. Its default target after the installation is the revision of `phase=format`, which has no StatefulSet. | No check. The price is that Helm 4.2 leaves a refused rollback `pending-rollback`, which the test found. |
+| What keeps the volumes apart? | The Jobs' spread is required, and each waits until all claims are bound. | Anti-affinity and a preferred spread alone. An independent tester (a model) let only one machine have capacity: the Jobs ran there in turn, and all volumes were in one zone. The nodes' spread stays preferred, so that a lost zone blocks no restart. |
 | Seeds? | All nodes of the Secret. | A list in the pod's template, which would restart every pod when `nodeCount` changes. |
 
 ## Test

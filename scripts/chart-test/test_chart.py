@@ -124,13 +124,23 @@ class ChartTest(unittest.TestCase):
         self.assertIn(
             "has no volumes", self.run_helm("install", "--values=values.json", exit_code=1)
         )
-        self.run_helm(
-            "install",
-            "--values=values.json",
-            "--set=phase=format,nodeCount=3",
-            "--wait",
-            "--wait-for-jobs",
-        )
+        # Only zone a has capacity until the first Job has waited for the others.
+        self.set_other_zones_unschedulable(True)
+        with ThreadPoolExecutor(1) as executor:
+            installation = executor.submit(
+                self.run_helm,
+                "install",
+                "--values=values.json",
+                "--set=phase=format,nodeCount=3",
+                "--wait",
+                "--wait-for-jobs",
+            )
+            self.wait_for(
+                lambda: installation.done() or "is bound" in self.read_logs("kestrel-format"),
+                "a Job waits",
+            )
+            self.set_other_zones_unschedulable(False)
+            installation.result()
         self.run_helm("upgrade", "--reuse-values", "--set=phase=run", "--wait")
         self.assertEqual(self.count_ready_pods(), 3)
         self.run_client("apply", "pipeline.yaml", "--wait")
@@ -141,9 +151,15 @@ class ChartTest(unittest.TestCase):
             "nodes have zones",
         )
 
+    def set_other_zones_unschedulable(self, is_unschedulable: bool) -> None:
+        for index in 1, 2, 4, 5:
+            patch = {"spec": {"unschedulable": is_unschedulable}}
+            self.api.call_api("PATCH", f"/api/v1/nodes/machine-{index}", patch)
+
     def refuse_format(self) -> None:
         pod_ids = self.list_pod_ids()
         self.assertIn("kestrel is running", self.upgrade_release("phase=format", exit_code=1))
+        self.assertIn("cannot change", self.upgrade_release("basePort=7001", exit_code=1))
         self.run_program("helm", "rollback", "kestrel", "1", "--namespace=fraud", exit_code=1)
         self.assertIn("drain 1", self.read_logs("kestrel-check-drained"))
         self.run_program("helm", "rollback", "kestrel", "2", "--namespace=fraud")
@@ -219,6 +235,7 @@ class ChartTest(unittest.TestCase):
         self.assertIn("the volume data-kestrel-1 exists", self.run_helm(*arguments, exit_code=1))
         self.run_kubectl("delete", "persistentvolumeclaims", "--all")
         self.run_helm(*arguments)
+        self.assertIn("data-kestrel-4", self.upgrade_release("phase=run,nodeCount=3", exit_code=1))
         self.upgrade_release("phase=run")
         self.wait_for_pods(4)
         self.wait_for(

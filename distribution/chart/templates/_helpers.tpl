@@ -46,12 +46,13 @@ tolerations: {{ toJson .Values.tolerations }}
 {{/*
 The pod of a node, or of the Job that creates its volume. Both are scheduled alike, since a volume
 stays in the zone of its first pod. It ends within the main container, which the caller continues.
-Takes the root context, a component, and for a Job the ordinal.
+Takes the root context, a component, and for a Job the ordinal and requiresSpread.
 */}}
 {{- define "freshpipe.nodePod" -}}
 {{- $values := .root.Values }}
 {{- $name := .root.Release.Name }}
-{{- $readsZone := and $values.zoneLabel (not .ordinal) -}}
+{{- $readsZone := and $values.zoneLabel (not .ordinal) }}
+{{- $usesApi := or $values.zoneLabel .ordinal -}}
 {{ include "freshpipe.pod" .root }}
 serviceAccountName: {{ $name }}
 {{- with $values.priorityClassName }}
@@ -69,7 +70,8 @@ affinity:
 topologySpreadConstraints:
   - topologyKey: {{ quote . }}
     maxSkew: 1
-    whenUnsatisfiable: ScheduleAnyway
+    whenUnsatisfiable: {{ if $.requiresSpread }}DoNotSchedule{{ else }}ScheduleAnyway{{ end }}
+    nodeTaintsPolicy: Honor
     labelSelector:
       matchLabels: {{- include "freshpipe.labels" $ | nindent 8 }}
 {{- end }}
@@ -81,7 +83,7 @@ volumes:
   {{- if .ordinal }}
   - {name: data, persistentVolumeClaim: {claimName: data-{{ $name }}-{{ .ordinal }}}}
   {{- end }}
-  {{- if $readsZone }}
+  {{- if $usesApi }}
   - name: account
     projected:
       sources:
@@ -112,6 +114,8 @@ initContainers:
       {{- end }}
       {{- if $readsZone }}
       - {{ printf "--zone-label=%s" $values.zoneLabel | quote }}
+      {{- end }}
+      {{- if $usesApi }}
       - --account-dir=/run/account
       {{- end }}
     env:
@@ -123,7 +127,7 @@ initContainers:
     resources: {{ toJson $values.resources }}
     volumeMounts:
       {{- include "freshpipe.mounts" .root | nindent 6 }}
-      {{- if $readsZone }}
+      {{- if $usesApi }}
       - {name: account, mountPath: /run/account, readOnly: true}
       {{- end }}
 containers:

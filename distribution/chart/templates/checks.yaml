@@ -18,6 +18,18 @@
     {{- fail (printf "phase=%s is refused, since the volume %s exists; use phase=run, or uninstall the release and delete all of its volumes" $phase (first $claimNames)) }}
   {{- end }}
 {{- else }}
+  {{- if $statefulSet }}
+    {{- $port := (first (first $statefulSet.spec.template.spec.containers).ports).containerPort | int }}
+    {{- if ne $port (int .Values.basePort) }}
+      {{- fail (printf "basePort cannot change from %d while the release runs, since a replaced pod would find no peer" $port) }}
+    {{- end }}
+  {{- else }}
+    {{- range $claimNames }}
+      {{- if gt (splitList "-" . | last | int) (int $.Values.nodeCount) }}
+        {{- fail (printf "nodeCount=%d omits the node of the volume %s; raise it, or delete that claim if its node is drained" (int $.Values.nodeCount) .) }}
+      {{- end }}
+    {{- end }}
+  {{- end }}
   {{- range (lookup "batch/v1" "Job" $namespace "").items }}
     {{- if and (regexMatch (printf "^%s-(format|restore)-[0-9]+$" $name) .metadata.name) (not .status.succeeded) }}
       {{- fail (printf "phase=run is refused, since the Job %s has not succeeded" .metadata.name) }}

@@ -1,6 +1,30 @@
 {{- /* These phases have no StatefulSet, so neither can stay enabled while the nodes run. */}}
 {{- if ne .Values.phase "run" }}
 {{- $labels := dict "root" . "component" .Values.phase }}
+{{- /* A required spread excludes the Nodes without the label, so it needs one that has it. */}}
+{{- $requiresSpread := false }}
+{{- if .Values.zoneLabel }}
+  {{- range (lookup "v1" "Node" "" "").items }}
+    {{- $requiresSpread = or $requiresSpread (hasKey (.metadata.labels | default dict) $.Values.zoneLabel) }}
+  {{- end }}
+{{- end }}
+# Each Job waits until all claims are bound.
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata:
+  name: {{ .Release.Name }}
+  labels: {{- include "freshpipe.labels" $labels | nindent 4 }}
+rules:
+  - {apiGroups: [""], resources: [persistentvolumeclaims], verbs: [get]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: RoleBinding
+metadata:
+  name: {{ .Release.Name }}
+  labels: {{- include "freshpipe.labels" $labels | nindent 4 }}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: {{ .Release.Name }}}
+subjects:
+  - {kind: ServiceAccount, name: {{ .Release.Name }}, namespace: {{ quote .Release.Namespace }}}
 {{- range $ordinal := untilStep 1 (add1 .Values.nodeCount | int) 1 }}
 ---
 # The StatefulSet adopts this claim by its name.
@@ -26,7 +50,7 @@ spec:
       annotations: {{ toJson $.Values.podAnnotations }}
     spec:
       restartPolicy: Never
-      {{- include "freshpipe.nodePod" (merge (dict "ordinal" $ordinal) $labels) | nindent 6 }}
+      {{- include "freshpipe.nodePod" (merge (dict "ordinal" $ordinal "requiresSpread" $requiresSpread) $labels) | nindent 6 }}
           args:
             - {{ $.Values.phase }}
             - --config=/run/freshpipe/node.yaml

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.JsonNode;
 
@@ -47,6 +50,9 @@ public final class ChartCommand {
   static final class Configure implements Callable<Integer> {
     private static final TypeReference<LinkedHashMap<String, Object>> MAP_TYPE =
         new TypeReference<>() {};
+    private static final Duration CLAIM_POLL_INTERVAL = Duration.ofSeconds(2);
+
+    @Spec CommandSpec spec;
 
     @Option(names = "--secret-dir", required = true, description = "The nodes' Secret.")
     Path secretDirectory;
@@ -75,11 +81,11 @@ public final class ChartCommand {
     @Option(names = "--zone-label", description = "The label of that Node that has its zone.")
     @Nullable String zoneLabel;
 
-    @Option(names = "--account-dir", description = "The ca.crt and token that can read the Node.")
+    @Option(names = "--account-dir", description = "The ca.crt and token for the API server.")
     Path accountDirectory;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
       PodTable pods = PodTable.readTable(secretDirectory);
       NodeEndpoint own = createEndpoint(pods, parseOrdinal(podName));
       Map<String, Object> config =
@@ -109,6 +115,9 @@ public final class ChartCommand {
           ordinals.stream().map(ordinal -> createEndpoint(pods, ordinal)).toList());
       Files.writeString(outputFile, Deployment.YAML.writeValueAsString(config));
       NodeConfigFile.readConfig(outputFile);
+      if (foundingCount > 0) {
+        waitForClaims(pods);
+      }
       return ExitCode.OK;
     }
 
@@ -127,7 +136,31 @@ public final class ChartCommand {
       return secretDirectory.resolve(key).toString();
     }
 
+    /**
+     * A finished pod counts for neither anti-affinity nor the spread over zones, so each Job keeps
+     * its Kubernetes Node until all have a volume.
+     */
+    private void waitForClaims(PodTable pods) throws IOException, InterruptedException {
+      for (int ordinal = 1; ordinal <= foundingCount; ordinal++) {
+        String name = "data-" + pods.getPodName(ordinal);
+        String path =
+            "/api/v1/namespaces/%s/persistentvolumeclaims/%s".formatted(pods.namespace(), name);
+        spec.commandLine().getErr().println("Waiting until the claim " + name + " is bound");
+        while (fetchResource(path, "the claim " + name).at("/spec/volumeName").isMissingNode()) {
+          Thread.sleep(CLAIM_POLL_INTERVAL);
+        }
+      }
+    }
+
     private String fetchZone(String label, String defaultZone) throws IOException {
+      return fetchResource("/api/v1/nodes/" + machine, "the zone of the Kubernetes Node " + machine)
+          .at("/metadata/labels")
+          .path(label)
+          .asString(defaultZone);
+    }
+
+    /** It reads the token each time, since the kubelet replaces it. */
+    private JsonNode fetchResource(String path, String description) throws IOException {
       String address =
           NetUtil.toSocketAddressString(
               System.getenv("KUBERNETES_SERVICE_HOST"),
@@ -137,11 +170,9 @@ public final class ChartCommand {
               .withCaFile(accountDirectory.resolve("ca.crt"))
               .withToken(Files.readString(accountDirectory.resolve("token")).strip());
       try (ApiClient api = new ApiClient("https://" + address, credentials)) {
-        JsonNode node = api.callRoute("GET", "/api/v1/nodes/" + machine);
-        return node.at("/metadata/labels").path(label).asString(defaultZone);
+        return api.callRoute("GET", path);
       } catch (CommandException e) {
-        throw new CommandException(
-            "cannot read the zone of the Kubernetes Node " + machine + ": " + e.getMessage());
+        throw new CommandException("cannot read " + description + ": " + e.getMessage());
       }
     }
   }
