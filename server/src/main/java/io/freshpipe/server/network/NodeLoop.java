@@ -278,10 +278,15 @@ public final class NodeLoop implements Executor {
     long decisionNanos =
         decisionCallbacks.getFirstQueuedNanos() - (isBehind ? DECISION_LEAD_NANOS : 0);
     long otherNanos = otherCallbacks.getFirstQueuedNanos();
+    // A frame that the same poll has read would otherwise miss a due flush, and wait for the next.
+    long cycleNanos =
+        !isBehind && Math.min(replicationNanos, decisionNanos) < Long.MAX_VALUE
+            ? Long.MAX_VALUE
+            : cycleDeadlineNanos;
     long firstNanos =
         Math.min(
             Math.min(replicationNanos, urgentNanos),
-            Math.min(decisionNanos, Math.min(otherNanos, cycleDeadlineNanos)));
+            Math.min(decisionNanos, Math.min(otherNanos, cycleNanos)));
     if (firstNanos == replicationNanos) {
       runFirstCallback(replicationCallbacks);
     } else if (firstNanos == urgentNanos) {

@@ -146,6 +146,16 @@ class NodeLoopOrderTest {
   }
 
   @Test
+  void loopThatIsOnTimeTakesFramesAndDecisionsBeforeADueFlush() {
+    loop.runCallback(() -> {});
+    clock.nowNanos++;
+
+    enqueueEachKind(1000);
+
+    assertThat(events).containsExactly("write", "decision", "sync", "cycle");
+  }
+
+  @Test
   void decisionsDoNotStarveOtherWork() {
     enqueueEachKind(300 * MILLISECOND);
 
