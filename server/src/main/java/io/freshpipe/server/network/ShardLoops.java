@@ -28,10 +28,14 @@ public final class ShardLoops {
   /** The connections of this many shards cost as much CPU time as one of them. */
   private static final int SHARDS_PER_CLIENT_LOOP = 6;
 
-  private static final int POLLS_PER_PACING_INTERVAL = 24;
+  private static final int POLLS_PER_PACING_INTERVAL = 12;
+
+  // The loads between which the time between polls rises from 0 to its maximum.
+  private static final double MIN_POLLING_LOAD = 0.5;
+  private static final double MAX_POLLING_LOAD = 0.7;
 
   /** The longest time for which a request waits in its socket. */
-  private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   private final NodeClock clock;
   private final List<NodeLoop> loops = new ArrayList<>();
@@ -222,9 +226,21 @@ public final class ShardLoops {
 
   /** With a separate loop for connections, a read waits for three polls, so each is shorter. */
   private long computePollIntervalNanos(int shardIndex) {
-    long pacingNanos = shards.isEmpty() ? 0 : shards.get(shardIndex).getPacingIntervalNanos();
-    return Math.min(pacingNanos / POLLS_PER_PACING_INTERVAL, MAX_POLL_INTERVAL_NANOS)
+    if (shards.isEmpty()) {
+      return 0;
+    }
+    Shard shard = shards.get(shardIndex);
+    return computePollIntervalNanos(shard.getLoopLoad(), shard.getPacingIntervalNanos())
         / (hasOnePartitionLoop() ? 1 : 3);
+  }
+
+  /** A loop with spare time reads its sockets at once, even if its writes are paced. */
+  static long computePollIntervalNanos(double load, long pacingIntervalNanos) {
+    double fraction =
+        Math.clamp((load - MIN_POLLING_LOAD) / (MAX_POLLING_LOAD - MIN_POLLING_LOAD), 0, 1);
+    return Math.min(
+        pacingIntervalNanos / POLLS_PER_PACING_INTERVAL,
+        (long) (fraction * MAX_POLL_INTERVAL_NANOS));
   }
 
   private long computeClientPollIntervalNanos() {
