@@ -120,6 +120,7 @@ Each entry records one decision or measurement as it was made: the problem, the 
 - [The admission control law](admission-control-law.md)
 - [Headroom on a virtual machine](cpu-headroom.md)
 - [One rate cap for all shards of a node](rate-cap.md)
+- [Why a fifth of the nodes replayed slowly](slow-replay-nodes.md)
 - [Capped replays run together](capped-replays-together.md)
 - [Starved replicas and READY](starved-replicas.md)
 - [Memory pressure from finished replays](memory-pressure.md)

@@ -97,7 +97,7 @@ So the run is not confirmed `valid`, and has no merged percentiles. The other te
 | Replay; sealing | 0.31; 0.05 | |
 | Second at which 50%; 90%; all nodes had replayed the card view's version 3 | 388; 722; 792 | |
 
-The tail is shorter, but the loop costs as much as before. Replays got a quarter less CPU time than in the third run, and their nodes were further apart: 90% had finished after 722 s instead of 454. The cause was not traced.
+The tail is shorter, but the loop costs as much as before. Replays got a quarter less CPU time than in the third run, and their nodes were further apart: 90% had finished after 722 s instead of 454. [A later entry](slow-replay-nodes.md) has the causes.
 
 ## Decisions with `write`
 

@@ -1,5 +1,47 @@
 # Comparison with Kafka, Flink and Redis
 
+## Commit 8f7b1f75
+
+**All four targets are missed.** These are three alternated rounds on an idle 32-core AMD EPYC (family 25), with windows of 15 s. No run had an error or a violation.
+Each ratio is of medians, against the peer's best setting.
+
+| figure | peer | freshpipe | ratio | target |
+| --- | --- | --- | --- | --- |
+| send-to-visible p99.9 with a 5x replay, ms | 51.8; 63.3; 25.6 | 12.3; 10.3; 10.3 | **5.0x**; 2.5x in round 3 | 8x |
+| replay of 24 million events, thousand/s | 1,006; 1,253; 1,275 | 6,953; 8,067; 8,256 | **6.4x** | 10x |
+| read p99 meanwhile, ms | 2.33; 2.04; 2.71 | 2.86; 2.60; 2.42 | **0.9x** | 3x |
+| cores meanwhile | 5.3; 5.4; 5.5 | 4.1; 4.3; 4.3 | | |
+| highest valid live rate, thousand/s | 160; 160; 200 | 280; 280; 280 | **1.75x**; 1.4x in round 3 | 3x |
+
+The peer's first row is the better of 1 and 6 producers in each round; the other had 75.4, 133.2 and 29.5 ms. It had 6 partitions.
+With 60, it replayed 1,227, 1,318 and 1,106 thousand events/s, at a read p99 of 2.47, 3.69 and 5.49 ms.
+
+| system | thousand events/s | replay, times live | cores | send-to-visible p99.9, ms | read p99, ms | not fresh, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| peer | 160 | 4.9; 5.8; 5.5 | 4.7; 4.6; 4.6 | 418; 484; 457 | 10.4; 7.3; 8.3 | |
+| | 200 | **3.5; 4.6;** 4.9 | 5.0; 5.1; 5.2 | 254; 239; 448 | 10.7; 8.7; 9.3 | |
+| | 240 | **3.2; 3.9; 3.9** | 5.2; 5.2; 5.0 | 228; 468; 274 | 10.0; 9.0; 10.0 | |
+| freshpipe | 240 | 6.3; 6.2; 6.1 | 4.2; 4.2; 4.0 | 86; 74; 75 | 7.9; 7.2; 7.2 | 0 |
+| | 280 | 6.1; 6.2; 6.3 | 4.5; 4.4; 4.4 | 98; 66; 67 | 9.3; 7.5; 7.7 | 0 |
+| | 320 | **0.1; 3.0; 4.4** | 4.9; 5.0; 5.0 | 8,327; 521; 279 | infinite; 268; 20 | **45; 11;** 0.04 |
+
+```sh
+C="bench/peers/compare.py --rounds 1 --duration 15"
+A="--server-cpus 0-5 --load-cpus 6-15"; B="--server-cpus 16-21 --load-cpus 22-31"
+$C --only peer $A paced large
+$C --only peer $A --peer-partitions 60 large &
+$C --only peer $B --peer-option=--base-port=19100 100000 130000 160000 200000 240000; wait
+$C --only freshpipe $A paced
+$C --only freshpipe $A --bench-option=--base-port=18000 large &
+$C --only freshpipe $B --bench-option=--base-port=18100 320000 240000 280000; wait
+```
+
+- **freshpipe's run at 320,000 shared the disk with the import of `large`,** as did the peer's start and its lowest rate. That may have cost freshpipe this step, which would give 2x.
+  Its first round also had 29 s of steal time; the other five runs had at most 2.
+- freshpipe's generator was 1.0 ms late at p99 at the base rate, and the peer's 0.2 to 0.3 ms. That counts in every read. Without it the read ratio would still be under 1.5x.
+- The peer is faster than in the next section: it had a quieter machine, and its lowest rate served as a warm-up. Its high rates were tried with 6 partitions only.
+- The peer fails by its replay, which stops at about 0.95 million events/s. freshpipe fails by late decisions, with a core idle.
+
 ## Commit 7d1132ec
 
 Three alternated rounds of `compare.py --warm-up 20` on an idle 32-core machine. No run had a violation. Windows were 15 s, or 10 s at high rates.

@@ -31,7 +31,7 @@ MAX_NOT_FRESH_SHARE = 0.001
 PEER_WARM_UP_PHASE = "rate=60000,linger_ms=5,replay=max,history=small,warmup_s=40,duration_s=1"
 # Longer sink intervals and more replay threads raise the peer's highest rate, at a cost in latency.
 PEER_HIGH_RATE_OPTIONS = ["--flink-linger-ms=100", "--replay-linger-ms=1000", "--replay-parallelism=6"]
-TARGET_LIMIT_MULTIPLE = 2.0
+FIRST_LIMIT_MULTIPLE = 2.0
 LIMIT_MULTIPLE_STEP = 0.25
 TABLE_HEADER = "system scenario acked/s replay/s visible_p999 read_p99 ack_p999 cores errors valid notes"
 
@@ -188,13 +188,13 @@ def run_freshpipe(options: argparse.Namespace, scenario: Scenario) -> Result:
 
 
 def search_limit(options: argparse.Namespace, results: list[Result]) -> None:
-    """Adds runs to results. From the target multiple, freshpipe steps up while valid, or down until valid."""
+    """Adds runs to results. From FIRST_LIMIT_MULTIPLE, freshpipe steps up while valid, or down until valid."""
     peer_results = run_peer(options, [parse_scenario(rate) for rate in options.limit_rates.split(",")])
     results += peer_results
     valid_rates = [result.scenario.rate for result in peer_results if result.is_valid()]
     if not valid_rates:
         sys.exit(f"error: the peer held none of --limit-rates {options.limit_rates}")
-    multiple = TARGET_LIMIT_MULTIPLE
+    multiple = FIRST_LIMIT_MULTIPLE
     outcomes: set[bool] = set()
     while len(outcomes) < 2 and multiple >= 1:
         results.append(run_freshpipe(options, parse_scenario(str(round(multiple * max(valid_rates))))))
@@ -205,7 +205,7 @@ def search_limit(options: argparse.Namespace, results: list[Result]) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("scenarios", nargs="*", default=["paced", "small", "large", "limit"])
-    parser.add_argument("--limit-rates", default="40000,60000,80000,100000,120000,140000", help="ascending")
+    parser.add_argument("--limit-rates", default="100000,130000,160000,200000,240000", help="ascending")
     parser.add_argument("--only", choices=("peer", "freshpipe"), help="runs one system")
     parser.add_argument("--peer-partitions", type=int, default=6)
     parser.add_argument("--rounds", type=int, default=3)
