@@ -27,9 +27,6 @@ final class AttemptBudget {
   /** The share for a read that has just become overdue, or whose first replica has failed. */
   static final double OVERDUE_SHARE = 0.7;
 
-  /** The share for the first request of a decision's {@code latest} fallback. */
-  static final double FALLBACK_SHARE = 1;
-
   /** The share for a request that is always sent. */
   static final double UNLIMITED_SHARE = Double.POSITIVE_INFINITY;
 

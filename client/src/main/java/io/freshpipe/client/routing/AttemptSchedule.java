@@ -8,6 +8,7 @@ import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.MissedPosition.Fallback;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * When and where a {@link PendingRead} makes its attempts. A round tries each replica once: the
@@ -142,7 +143,7 @@ final class AttemptSchedule {
       nextAttemptAt = now + backoff;
     } else if (!isSent() && position != null && !tryAcquireAttempt(candidates, now)) {
       wasFirstAttemptRefused = true;
-      nextAttemptAt = now + OVERDUE_DELAY_NANOS;
+      nextAttemptAt = now + AttemptBudget.RAMP_NANOS / 2;
       return List.of();
     } else if (isSent() && !tryAcquireAttempt(candidates, now)) {
       nextAttemptAt = now < getOverdueAt() ? getOverdueAt() : now + recordOverdueAttempts(now);
@@ -232,19 +233,17 @@ final class AttemptSchedule {
     return AttemptBudget.computeOverdueShare(read.isLatest() ? 0 : now - getOverdueAt());
   }
 
-  /**
-   * The polls of a {@code latest} read cost several frames. Timely answers pay those back, so the
-   * budget limits only the fallbacks of an overload, which end too late.
-   */
+  /** In a general overload, fallbacks are late too, and only slow the positions further. */
   private double computeFallbackShare(List<Integer> candidates, long now) {
-    if (!read.isLatest()) {
-      return AttemptBudget.UNLIMITED_SHARE;
-    } else if (candidates.stream().allMatch(nodeId -> context.admission().isLimited(nodeId, now))) {
-      return 0;
+    if (read.isLatest()) {
+      if (candidates.stream().allMatch(nodeId -> context.admission().isLimited(nodeId, now))) {
+        return 0;
+      } else if (selector.areAllSaturated(candidates, now)) {
+        return AttemptBudget.RETRY_SHARE;
+      }
     }
-    return selector.areAllSaturated(candidates, now)
-        ? AttemptBudget.RETRY_SHARE
-        : AttemptBudget.FALLBACK_SHARE;
+    return AttemptBudget.computeOverdueShare(
+        Objects.requireNonNull(read.findPendingPosition()).measureOverdueNanos(now));
   }
 
   /** Returns whether a replica has recently failed, or given a bound that the sum makes stale. */

@@ -8,14 +8,12 @@ import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.DecisionTrace.Shedding;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.MissedPosition;
-import io.freshpipe.client.ReadArgumentEncoder;
 import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.Session;
 import io.freshpipe.client.StoredKeys;
 import io.freshpipe.client.WriteStatus;
-import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.HistoryId;
@@ -283,29 +281,14 @@ final class Decision {
       }
     }
     if (shedReason != null) {
-      event.shedEvent(shedReason, startedAt, this::findRemovedName);
+      event.shedEvent(shedReason, startedAt);
     } else {
       if (DecisionWrite.hasSessionFallback(options)) {
         // The other keys' positions then give a fallback its second clock.
         lastReadings = createReadings(context.scheduler().getNow());
       }
-      event.sendEvent(session, options, startedAt, times, this::findRemovedName, advanceRequester);
+      event.sendEvent(session, options, startedAt, times, advanceRequester);
     }
-  }
-
-  /** Returns an error for a view or feature that the reads name and the catalog lacks, or null. */
-  private @Nullable String findRemovedName() {
-    for (KeyRead read : reads) {
-      ViewEntry view = findView(read);
-      String error =
-          view == null
-              ? describeUnknownView(read)
-              : ReadArgumentEncoder.describeUnknownFeature(view.definition(), read);
-      if (error != null) {
-        return error;
-      }
-    }
-    return null;
   }
 
   private void startRead(
@@ -606,11 +589,6 @@ final class Decision {
       return createRefusal(read, UNKNOWN_PARTITION, ReadCause.INVALID_REQUEST, error);
     }
     return createRefusal(
-        read, UNKNOWN_PARTITION, ReadCause.UNKNOWN_VIEW, describeUnknownView(read));
-  }
-
-  private static String describeUnknownView(KeyRead read) {
-    String version = read.version() == Catalog.ACTIVE_VERSION ? "" : " version " + read.version();
-    return "unknown view '" + read.view() + "'" + version;
+        read, UNKNOWN_PARTITION, ReadCause.UNKNOWN_VIEW, ReadNames.describeUnknownView(read));
   }
 }

@@ -24,7 +24,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The event of a {@link Decision}: its write, and the reads of the positions before it. */
@@ -48,7 +47,7 @@ final class DecisionWrite implements RecordListener, KeyListener {
   private final EventEncoder encoder;
   private final boolean isRetry;
   private final int readCount;
-  private final boolean readsNamedVersion;
+  private final ReadNames readNames;
   private final List<EntityRead> positionReads = new ArrayList<>();
   private final List<EventRecord> readRecords = new ArrayList<>();
   private final Scheduler.Timer overdueTimer;
@@ -64,12 +63,29 @@ final class DecisionWrite implements RecordListener, KeyListener {
   private long deadline = Long.MAX_VALUE;
   private List<KeyRecord> records = List.of();
   private Runnable changeListener = () -> {};
-  private Supplier<@Nullable String> readValidator = () -> null;
   private @Nullable DecisionTimes times;
   private @Nullable LookupTask lookupTask;
   private @Nullable String referenceError;
   private @Nullable WriteOperation operation;
   private @Nullable WriteResult result;
+
+  /** Outlives the decision, so it refers to none of its state. */
+  private record ShedListener(ReadNames readNames) implements RecordListener {
+    @Override
+    public @Nullable String findCatalogError() {
+      return readNames.findRemovedName();
+    }
+
+    @Override
+    public boolean readsNamedVersion() {
+      return readNames.hasNamedVersion();
+    }
+
+    @Override
+    public boolean isShed() {
+      return true;
+    }
+  }
 
   /** The event's record for one key, with the fields that its stream gains during the call. */
   final class EventRecord {
@@ -130,7 +146,7 @@ final class DecisionWrite implements RecordListener, KeyListener {
       boolean isRetry,
       List<KeyRead> reads) {
     readCount = reads.size();
-    readsNamedVersion = reads.stream().anyMatch(read -> read.version() != Catalog.ACTIVE_VERSION);
+    readNames = new ReadNames(context.routing(), reads);
     this.context = context;
     this.router = router;
     this.encoder = encoder;
@@ -370,25 +386,9 @@ final class DecisionWrite implements RecordListener, KeyListener {
   }
 
   /** Gives the caller its result now, and stores the event later. */
-  void shedEvent(String reason, long calledAt, Supplier<@Nullable String> newReadValidator) {
+  void shedEvent(String reason, long calledAt) {
     String error = event.getError();
-    RecordListener listener =
-        new RecordListener() {
-          @Override
-          public @Nullable String findCatalogError() {
-            return newReadValidator.get();
-          }
-
-          @Override
-          public boolean readsNamedVersion() {
-            return readsNamedVersion;
-          }
-
-          @Override
-          public boolean isShed() {
-            return true;
-          }
-        };
+    RecordListener listener = new ShedListener(readNames);
     if (error != null) {
       result = WriteResult.createFailure(WriteStatus.REJECTED, error);
     } else if (router.tryWriteShedEvent(event, calledAt, listener)) {
@@ -400,17 +400,14 @@ final class DecisionWrite implements RecordListener, KeyListener {
     }
   }
 
-  /** {@code newReadValidator} returns why the current catalog cannot serve a read, or null. */
   void sendEvent(
       Session session,
       ReadOptions options,
       long calledAt,
       DecisionTimes newTimes,
-      Supplier<@Nullable String> newReadValidator,
       Runnable newChangeListener) {
     times = newTimes;
     hasSessionFallback = hasSessionFallback(options);
-    readValidator = newReadValidator;
     changeListener = newChangeListener;
     String error = event.getError();
     if (error != null) {
@@ -525,12 +522,12 @@ final class DecisionWrite implements RecordListener, KeyListener {
 
   @Override
   public @Nullable String findCatalogError() {
-    return readValidator.get();
+    return readNames.findRemovedName();
   }
 
   @Override
   public boolean readsNamedVersion() {
-    return readsNamedVersion;
+    return readNames.hasNamedVersion();
   }
 
   @Override

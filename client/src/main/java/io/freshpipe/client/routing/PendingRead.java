@@ -611,9 +611,6 @@ final class PendingRead {
 
   private void recordFirstAnswer(ReadAttempt attempt, long now) {
     long sentAt = attempt.getSentAt();
-    if (positionRead != null && isLatest) {
-      positionRead.recordFallbackAnswer(now);
-    }
     graceEndsAt = now + GRACE_PERIOD_NANOS + 2 * selector.getHedgeDelay(isLatest);
     selector.recordRoundTrip(isLatest, attempt.getRoundTripNanos());
     if (sentAt > attempts.getFirstAttemptAt()) {

@@ -49,6 +49,7 @@ final class PositionRead {
   private boolean isCancelled;
   private boolean isAppended;
   private boolean isOverdue;
+  private long overdueAt;
   // What the session had observed when the event was first sent.
   private long firstSendOffset;
 
@@ -129,13 +130,6 @@ final class PositionRead {
         floor, DeliveryOrder.UNKNOWN_OFFSET, firstSendOffset, /* isPosition= */ true);
   }
 
-  /** A {@code latest} fallback that could have replaced the position was not futile. */
-  void recordFallbackAnswer(long now) {
-    if (isOverdue && now < deadline) {
-      context.attemptBudget().recordWin(/* showsSpareCapacity= */ false);
-    }
-  }
-
   /** Lets a retry of the event continue this call. */
   void recordFirstSend(long now) {
     session.recordFirstSend(floor, record, firstSendOffset, now);
@@ -191,6 +185,12 @@ final class PositionRead {
   /** Starts the fallback beside the attempts, so that it can end before the deadline. */
   void markOverdue() {
     isOverdue = true;
+    overdueAt = context.scheduler().getNow();
+  }
+
+  /** Returns how long the fallback has been due. */
+  long measureOverdueNanos(long now) {
+    return now - overdueAt;
   }
 
   void sendWithWrite(int nodeId) {

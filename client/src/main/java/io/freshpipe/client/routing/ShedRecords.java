@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the records of shed decisions while their leader is overloaded, and then sends them in one
- * batch at a time for each leader. A later decision takes the held records of its keys along, so a
+ * frame at a time for each leader. A later decision takes the held records of its keys along, so a
  * key's events keep their order. See journal/client-overload.md.
  */
 final class ShedRecords {
@@ -34,6 +34,9 @@ final class ShedRecords {
 
   private static final int BATCH_RECORD_COUNT = 64;
   private static final int URGENT_BATCH_RECORD_COUNT = 1024;
+
+  /** A partition's batch counts as at least this many records. */
+  private static final int MIN_BATCH_COST = 4;
 
   /**
    * Each admitted record lets one held record be sent for this much of its leader's spare load. A
@@ -61,8 +64,22 @@ final class ShedRecords {
   private static final class Leader {
     // The records that may be sent while the node is neither idle nor overloaded.
     double credit;
-    long sentAt;
+    // The start of the last round. Its batches share a frame.
+    long sentAt = Scheduler.DISTANT_PAST;
+    int freeRecordCount;
     @Nullable PendingRecord lastSentRecord;
+
+    void startRound(int maxRecordCount, long now) {
+      sentAt = now;
+      freeRecordCount = maxRecordCount;
+    }
+
+    void recordBatch(List<PendingRecord> batch) {
+      int cost = Math.max(MIN_BATCH_COST, batch.size());
+      credit = Math.max(0, credit - cost);
+      freeRecordCount -= cost;
+      lastSentRecord = batch.get(batch.size() - 1);
+    }
 
     boolean awaitsBatch(long now) {
       return lastSentRecord != null
@@ -149,14 +166,17 @@ final class ShedRecords {
       Leader leader = getLeader(leaderId);
       long heldNanos = now - keys.values().iterator().next().heldAt();
       boolean isUrgent = isBufferShort || heldNanos >= MAX_HOLD_NANOS * 3 / 2;
-      if (!leader.awaitsBatch(now)
-          && (isUrgent || heldNanos >= MAX_HOLD_NANOS || hasSpareCapacity(leaderId, now))) {
-        List<PendingRecord> batch =
-            takeBatch(keys, isUrgent ? URGENT_BATCH_RECORD_COUNT : BATCH_RECORD_COUNT);
+      if (leader.sentAt != now) {
+        if (leader.awaitsBatch(now)
+            || !(isUrgent || heldNanos >= MAX_HOLD_NANOS || hasSpareCapacity(leaderId, now))) {
+          continue;
+        }
+        leader.startRound(isUrgent ? URGENT_BATCH_RECORD_COUNT : BATCH_RECORD_COUNT, now);
+      }
+      if (leader.freeRecordCount > 0) {
+        List<PendingRecord> batch = takeBatch(keys, leader.freeRecordCount);
         keysByPartition.put(partition, keysByPartition.remove(partition));
-        leader.credit = Math.max(0, leader.credit - Math.max(BATCH_RECORD_COUNT / 4, batch.size()));
-        leader.sentAt = now;
-        leader.lastSentRecord = batch.get(batch.size() - 1);
+        leader.recordBatch(batch);
         batchSink.accept(batch);
         delayNanos = ROUND_INTERVAL_NANOS;
       }

@@ -4,6 +4,7 @@ import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import static io.freshpipe.client.routing.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.Consistency;
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.DecisionTrace.Shedding;
 import io.freshpipe.client.EncodedEvent;
@@ -36,6 +37,7 @@ class DecisionAdmissionTest {
   private final LargeFakeCluster cluster = new LargeFakeCluster(3);
   private final SplittableRandom random = new SplittableRandom(1);
   private List<LargeFakeCluster.Client> clients;
+  private ReadOptions options = OPTIONS;
   private int maxRetryCount;
   private int eventCount;
   private int timelyCount;
@@ -150,6 +152,31 @@ class DecisionAdmissionTest {
     assertThat(runLoad(CAPACITY * 7 / 10, 1)).isGreaterThan(0.95 * CAPACITY * 7 / 10);
   }
 
+  @Test
+  void fallbacksThatReplaceNoPositionAddFewRequests() {
+    options = OPTIONS.withFallback(Consistency.SESSION);
+    startClients(1);
+    cluster.responseDelayNanos = nodeId -> 70 * MILLISECOND;
+    runLoad(CAPACITY / 10, 5);
+    Arrays.fill(cluster.readCounts, 0);
+
+    assertThat(runLoad(CAPACITY / 10, 5)).isGreaterThan(0.97 * CAPACITY / 10);
+    assertThat(Arrays.stream(cluster.readCounts).sum()).isBetween(1, 5 * CAPACITY / 10 / 10);
+  }
+
+  @Test
+  void heldEventsOfALeadersPartitionsShareFrames() {
+    startClients(80);
+    runLoad(2 * CAPACITY, 2);
+    int heldCount = eventCount - countStoredEvents();
+    Arrays.fill(cluster.writeFrameCounts, 0);
+
+    cluster.runFor(20_000);
+
+    assertThat(countStoredEvents()).isEqualTo(eventCount);
+    assertThat(Arrays.stream(cluster.writeFrameCounts).sum()).isLessThan(heldCount / 5);
+  }
+
   private void startClients(int clientCount) {
     cluster.writeCostNanos = 3 * SECOND / CAPACITY;
     clients = Stream.generate(cluster::addClient).limit(clientCount).toList();
@@ -185,7 +212,7 @@ class DecisionAdmissionTest {
         event,
         retryCount > 0,
         READS,
-        OPTIONS,
+        options,
         decision -> {
           if (decision.trace().shedding() == Shedding.CLIENT_LIMIT) {
             limitedDecisions.add(decision);
