@@ -221,8 +221,12 @@ final class ClockReadings {
    * @param share the request's share of the budget, or 0 if it only lowers a bound by much
    */
   boolean requestMissingReadings(ProofAge age, boolean needsAll, double share) {
+    // The node may know a new replica before the client does.
     List<Integer> peerIds =
-        age.baselines().peers().stream().map(ClockBaselines.Peer::nodeId).toList();
+        age.baselines().peers().stream()
+            .map(ClockBaselines.Peer::nodeId)
+            .filter(context.pool()::hasNode)
+            .toList();
     List<Integer> nearIds = NearClocks.selectNodes(context, age.node(), peerIds, sentAt);
     if (share == 0
         || nearIds.stream().anyMatch(id -> clocks.getClock(id).getRequestedAt() < startedAt)) {

@@ -46,6 +46,14 @@ class ClockReadingsTest {
   }
 
   @Test
+  void peerThatTheRoutingTableLacksIsNotAsked() {
+    cluster.baselineIds = List.of(4, 1, 2, 3);
+    peers.forEach(peer -> peer.delay = 10 * MILLISECOND);
+
+    assertThat(readKey(12).status()).isEqualTo(ReadStatus.FRESH);
+  }
+
+  @Test
   void slowReadingsCauseNoHedge() {
     peers.forEach(peer -> peer.delay = 10 * MILLISECOND);
 

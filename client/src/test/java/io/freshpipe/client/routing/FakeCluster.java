@@ -70,6 +70,7 @@ final class FakeCluster implements ClientTransport {
   // If positive, a response waits for the next multiple of this time.
   int appendIntervalNanos;
   boolean needsSecondClock = true;
+  List<Integer> baselineIds = List.of(1, 2, 3);
   long now;
 
   private final Map<Long, Node> connections = new LinkedHashMap<>();
@@ -335,9 +336,9 @@ final class FakeCluster implements ClientTransport {
     return new ClockBaselines(
         readClock(node),
         proofNanos,
-        nodes.stream()
-            .filter(peer -> peer.id != node.id)
-            .map(peer -> new ClockBaselines.Peer(peer.id, peer.id, proofNanos))
+        baselineIds.stream()
+            .filter(id -> id != node.id)
+            .map(id -> new ClockBaselines.Peer(id, id, proofNanos))
             .toList());
   }
 
