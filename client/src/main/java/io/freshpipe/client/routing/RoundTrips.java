@@ -37,7 +37,7 @@ final class RoundTrips {
       long[] sorted = Arrays.copyOf(samples, (int) Math.min(addedCount, SAMPLE_COUNT));
       Arrays.sort(sorted);
       medianNanos = sorted[sorted.length / 2];
-      percentileNanos = sorted[sorted.length * HEDGE_PERCENTILE / 100];
+      percentileNanos = sorted[(sorted.length - 1) * HEDGE_PERCENTILE / 100];
     }
   }
 
