@@ -12,6 +12,7 @@ import io.freshpipe.core.raft.LogSnapshot;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.raft.RaftListener;
 import io.freshpipe.core.raft.TransferReason;
+import io.freshpipe.core.raft.ZoneLayout;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.core.split.SplitPoint;
@@ -173,8 +174,7 @@ final class ReplicaSet {
               .createGroup(child, createChildSnapshot(placement, context.getSplit())));
     }
     RaftGroup group = Objects.requireNonNull(groups.get(child));
-    group.setTarget(context.getZones().sortNodes(placement.target()), placement.epoch());
-    group.setHosts(placement.hosts());
+    setPlacement(group, placement);
     context.getWeight().setPartitionCount(replicas.size());
   }
 
@@ -235,8 +235,7 @@ final class ReplicaSet {
         deleteGroup(group);
         continue;
       }
-      group.setTarget(context.getZones().sortNodes(placement.target()), placement.epoch());
-      group.setHosts(placement.hosts());
+      setPlacement(group, placement);
     }
     if (context.getServices().getSettings().self().role() == NodeRole.REPLICA) {
       context.getWeight().setPartitionCount(replicas.size());
@@ -313,6 +312,18 @@ final class ReplicaSet {
               nextDeletionNanos = context.getNowNanos() + DELETION_RETRY_NANOS;
               onEnded.run();
             });
+  }
+
+  /**
+   * A placement repeats around the ring of nodes, so the successors swap in every other round. All
+   * leaderships of a failed node would otherwise go to one peer.
+   */
+  private void setPlacement(RaftGroup group, Placement placement) {
+    int round = group.getGroupId() / Objects.requireNonNull(context.getMetadata()).nodes().size();
+    ZoneLayout zones = context.getZones();
+    List<Integer> voters = zones.sortNodes(placement.target());
+    group.setTarget(round % 2 == 1 ? zones.swapSuccessors(voters) : voters, placement.epoch());
+    group.setHosts(placement.hosts());
   }
 
   private void deleteGroup(RaftGroup group) {

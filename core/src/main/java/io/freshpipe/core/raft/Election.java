@@ -65,7 +65,7 @@ final class Election {
     /**
      * Returns how many stagger intervals the replica waits, so that a better one campaigns first.
      */
-    int getStaggerCount();
+    int getStaggerCount(int failedLeaderId);
 
     /** Returns whether the replica holds all data, and is not stalled. */
     boolean isEligible();
@@ -148,7 +148,7 @@ final class Election {
       return;
     }
     if (timer.isExpired(
-            host.getHeartbeats().computeSilenceEndNanos(nowNanos), roles::getStaggerCount)
+            host.getHeartbeats().computeSilenceEndNanos(nowNanos), () -> roles.getStaggerCount(leaderId))
         && recovery.isParticipating()) {
       if (candidacy == null) {
         roles.clearRole();

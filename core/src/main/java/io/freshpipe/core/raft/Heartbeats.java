@@ -123,6 +123,15 @@ public final class Heartbeats {
     return roundTrips.isOverloaded();
   }
 
+  /** Returns whether this node stalls, or is saturated and a peer may be far less busy. */
+  boolean hasLessCpuThan(List<Integer> peerIds, long nowNanos) {
+    return stalls.isStalling()
+        || peerIds.stream()
+            .map(this::getLink)
+            .mapToInt(link -> link.hasRecentHeartbeat(nowNanos) ? link.getPeerLoadPercent() : 0)
+            .anyMatch(capacity::isSaturatedBeside);
+  }
+
   /** Returns whether another leadership may return to its preferred leader {@code peerId} now. */
   boolean allowsReturn(int peerId, long nowNanos) {
     return getLink(peerId).returns.allowsReturn(capacity.getSustainedPercent(), nowNanos);

@@ -102,8 +102,13 @@ final class LeadershipCapacity {
     return loadPercent > SATURATED_PERCENT;
   }
 
-  /** Returns whether another leadership would be better off on most peers. */
-  boolean isShortOfCpu() {
+  /** Like {@link #isBusierThan}, but a brief saturation counts. */
+  boolean isSaturatedBeside(int peerLoadPercent) {
+    return isSaturated(getLoadPercent())
+        && peerLoadPercent < getLoadPercent() - MIN_DIFFERENCE_PERCENT;
+  }
+
+  private boolean isShortOfCpu() {
     return isSaturated(getLoadPercent()) || isStalling;
   }
 

@@ -6,6 +6,8 @@ import io.freshpipe.core.raft.RaftMessage.InstallSnapshot;
 import io.freshpipe.core.raft.RaftMessage.VoteReply;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.NodeAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -84,9 +86,15 @@ final class RaftRoles implements Election.Roles {
   }
 
   @Override
-  public int getStaggerCount() {
-    boolean isFit = isEligible() && !host.getHeartbeats().getCapacity().isShortOfCpu();
-    return planner.getTarget().getRank(host.getNodeId()) + (isFit ? 0 : INELIGIBLE_RANK_PENALTY);
+  public int getStaggerCount(int failedLeaderId) {
+    List<Integer> rivalIds = new ArrayList<>(planner.getTarget().voters());
+    rivalIds.removeAll(List.of(host.getNodeId(), failedLeaderId));
+    boolean isFit =
+        isEligible() && !host.getHeartbeats().hasLessCpuThan(rivalIds, host.getNowNanos());
+    int rank = planner.getTarget().getRank(host.getNodeId());
+    // A failed second choice leaves no gap, in which the third would tie with an unfit first.
+    boolean followsGap = planner.getTarget().getRank(failedLeaderId) == 1 && rank > 1;
+    return rank - (followsGap ? 1 : 0) + (isFit ? 0 : INELIGIBLE_RANK_PENALTY);
   }
 
   @Override

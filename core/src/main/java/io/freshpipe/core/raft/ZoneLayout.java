@@ -31,6 +31,13 @@ public record ZoneLayout(List<String> leaderZones, Map<Integer, String> zonesByN
         && !Objects.equals(zonesByNode.get(nodeId), zonesByNode.get(otherNodeId));
   }
 
+  /** Swaps the second and third of three sorted voters, if they rank equally. */
+  public List<Integer> swapSuccessors(List<Integer> voters) {
+    return voters.size() == 3 && getRank(voters.get(1)) == getRank(voters.get(2))
+        ? List.of(voters.get(0), voters.get(2), voters.get(1))
+        : voters;
+  }
+
   /** Sorts by rank, and keeps the order of nodes that rank equally. */
   public List<Integer> sortNodes(List<Integer> nodeIds) {
     return leaderZones.isEmpty()

@@ -142,6 +142,21 @@ final class OverloadedLeaderTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.1, 0.1", "0.85, 0.75"})
+  void survivorsOfACrashShareItsLeaderships(double firstLoad, double secondLoad) {
+    try (DirectedCluster test = new DirectedCluster(3, PARTITION_COUNT)) {
+      test.timeline.runFor(5 * SECOND);
+      setLoopLoads(test, firstLoad, secondLoad, secondLoad);
+      test.timeline.runFor(2 * SECOND);
+
+      test.cluster.getMachines().getLast().killProcess();
+      test.timeline.runFor(SECOND);
+
+      assertThat(countLeaderships(test, 1)).isEqualTo(30);
+    }
+  }
+
   private static void setLoopLoads(DirectedCluster test, double... loads) {
     for (int i = 0; i < loads.length; i++) {
       SimulatedProcess process = test.cluster.findProcess(i + 1);
