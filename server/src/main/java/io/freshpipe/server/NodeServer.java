@@ -237,6 +237,7 @@ public final class NodeServer {
             this::sampleWarmUp,
             this::createLoopbackClient,
             heapSizer::prepareForLoad,
+            node::tryReserveRowPages,
             new ScratchWrites(
                 config.listenHost(), endpoint.formatHost(), security, clock, this::getCatalog));
     NodeGateway gateway =

@@ -17,6 +17,7 @@ import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.rekey.RekeyWorker;
+import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.ObjectStore;
@@ -322,6 +323,11 @@ public class Node {
     shards.queryShards(
         shard -> WarmUpSample.sampleShard(shard, includesKeys),
         samples -> reply.accept(WarmUpSample.mergeSamples(samples)));
+  }
+
+  /** See {@link RowMemory#tryReservePages}. */
+  public boolean tryReserveRowPages(long byteCount) {
+    return services.getRowMemory().tryReservePages(byteCount);
   }
 
   /** Replies whether a shutdown would move live load to a peer that is warming up. */

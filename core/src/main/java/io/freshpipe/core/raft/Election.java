@@ -148,7 +148,8 @@ final class Election {
       return;
     }
     if (timer.isExpired(
-            host.getHeartbeats().computeSilenceEndNanos(nowNanos), () -> roles.getStaggerCount(leaderId))
+            host.getHeartbeats().computeSilenceEndNanos(nowNanos),
+            () -> roles.getStaggerCount(leaderId))
         && recovery.isParticipating()) {
       if (candidacy == null) {
         roles.clearRole();

@@ -124,10 +124,14 @@ final class PagePool implements AutoCloseable {
   /** Divides a huge page into free pages, if they are few. Only a worker may call it. */
   void refillIfNeeded() {
     if (needsRefill()) {
-      MemorySegment hugePage = hugePages.allocatePage();
-      reservedBytes.addAndGet(hugePage.byteSize());
-      releaseSlices(hugePage, STANDARD_PAGE_BYTES);
+      addHugePage();
     }
+  }
+
+  void addHugePage() {
+    MemorySegment hugePage = hugePages.allocatePage();
+    reservedBytes.addAndGet(hugePage.byteSize());
+    releaseSlices(hugePage, STANDARD_PAGE_BYTES);
   }
 
   @Override

@@ -19,6 +19,11 @@ public final class RowMemory implements AutoCloseable {
   /** The rest of the limit is for free pages, and for chains that grow until the next eviction. */
   private static final double IMAGE_FRACTION = 0.96;
 
+  /** The limit also covers rows on the heap, and pages that are larger than the pool's. */
+  private static final double RESERVABLE_FRACTION = 0.8;
+
+  private static final int RESERVED_PAGES_PER_CALL = 4;
+
   /** Several tasks may each hold a row, its encoding and its source on the heap at once. */
   private static final int HEAP_BYTES_PER_ROW_BYTE = 32;
 
@@ -187,6 +192,18 @@ public final class RowMemory implements AutoCloseable {
   /** Returns the off-heap bytes taken from the operating system, including pooled pages. */
   public long getReservedBytes() {
     return pool.getReservedBytes();
+  }
+
+  /**
+   * Adds a few resident pages to the pool, whose faults would otherwise take CPU time from a load.
+   * Returns false once it has {@code byteCount}, or most of the limit. No event loop may call this.
+   */
+  public boolean tryReservePages(long byteCount) {
+    double targetBytes = Math.min(byteCount, RESERVABLE_FRACTION * nodeLimitBytes);
+    for (int i = 0; i < RESERVED_PAGES_PER_CALL && getReservedBytes() < targetBytes; i++) {
+      pool.addHugePage();
+    }
+    return getReservedBytes() < targetBytes;
   }
 
   @Override

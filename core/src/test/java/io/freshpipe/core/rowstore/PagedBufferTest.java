@@ -14,6 +14,18 @@ class PagedBufferTest {
   @AutoClose private final RowMemory memory = new RowMemory(1 << 30, 1 << 30);
 
   @Test
+  void reservedPagesStayWithinTheLimitAndServeBuffers() {
+    try (RowMemory limited = new RowMemory(40 << 20, 1 << 30)) {
+      while (limited.tryReservePages(1 << 30)) {
+        assertThat(limited.getUsedBytes()).isZero();
+      }
+      new PagedBuffer(limited).appendBytes(new byte[16 << 20], 0, 16 << 20);
+
+      assertThat(limited.getReservedBytes()).isEqualTo(32 << 20);
+    }
+  }
+
+  @Test
   void buffersInDividedHugePagesDoNotOverlapAndAreReused() {
     int length = 1 << 20;
     int bufferCount = 110;

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,10 +45,13 @@ public final class WarmUp {
   private static final long REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** The JIT compiler optimizes a method after 5,000 to 15,000 calls. */
-  private static final int MIN_DECISION_COUNT = 15_000;
+  private static final int READ_COUNT = 15_000;
 
   /** A write has more branches than a read, and some are rarely taken. */
-  private static final int WRITE_COUNT = 2 * MIN_DECISION_COUNT;
+  private static final int WRITE_COUNT = 2 * READ_COUNT;
+
+  /** A node's first replay adds a second version of its rows. */
+  private static final int PREPARED_VERSION_COUNT = 2;
 
   private static final double MAX_COMPILER_SHARE = 0.2;
   private static final int MAX_DECISION_KEY_COUNT = 3;
@@ -60,6 +64,7 @@ public final class WarmUp {
   private final Function<Boolean, CompletableFuture<WarmUpSample>> sampler;
   private final Supplier<FreshpipeClient> clientFactory;
   private final LongConsumer heapPreparer;
+  private final LongPredicate rowMemoryPreparer;
   private final ScratchWrites writes;
   private final RequestWindow reads = new RequestWindow();
   private @Nullable CompletableFuture<WarmUpSample> firstSample;
@@ -69,13 +74,17 @@ public final class WarmUp {
    * @param sampler takes whether the sample needs keys
    * @param clientFactory returns a client that reaches this node over a socket, and prefers it
    * @param heapPreparer takes the size of the bases, and does not block
+   * @param rowMemoryPreparer takes the size to prepare, and returns false once nothing is left to
+   *     do
    */
   public WarmUp(
       Function<Boolean, CompletableFuture<WarmUpSample>> sampler,
       Supplier<FreshpipeClient> clientFactory,
       LongConsumer heapPreparer,
+      LongPredicate rowMemoryPreparer,
       ScratchWrites writes) {
     this.heapPreparer = heapPreparer;
+    this.rowMemoryPreparer = rowMemoryPreparer;
     this.sampler = sampler;
     this.clientFactory = clientFactory;
     this.writes = writes;
@@ -101,37 +110,30 @@ public final class WarmUp {
     // The threads of the load inherit it, so they take no precedence over the compilers.
     ThreadPriority.LOW.applyToCurrentThread();
     long startNanos = System.nanoTime();
-    try (writes) {
+    try (FreshpipeClient client = clientFactory.get();
+        writes) {
       writes.startCluster();
-      try (FreshpipeClient client = clientFactory.get()) {
-        sendLoadUntilReady(client, startNanos + READINESS_TIMEOUT_NANOS);
-      }
+      WarmUpSample sample = sendLoadUntilReady(client, startNanos + READINESS_TIMEOUT_NANOS);
       isReady = true;
       logProgress("Ready after a warm-up of", startNanos);
-      sendRemainingWrites(startNanos + TIMEOUT_NANOS);
+      continueUntilTraffic(client, sample, startNanos + TIMEOUT_NANOS);
     }
     logProgress("The warm-up has ended after", startNanos);
   }
 
-  private void sendLoadUntilReady(FreshpipeClient client, long deadlineNanos) {
+  /** Returns the last sample. */
+  private WarmUpSample sendLoadUntilReady(FreshpipeClient client, long deadlineNanos) {
     boolean isCompiling = true;
-    while (System.nanoTime() < deadlineNanos) {
+    while (true) {
       WarmUpSample sample = sampler.apply(true).join();
-      boolean isCompiled =
-          sample.keys().isEmpty()
-              || (reads.getSuccessCount() >= MIN_DECISION_COUNT && !isCompiling);
-      if (sample.hasLiveWrites() || (isCompiled && !sample.hasColdRows())) {
-        return;
+      boolean isCompiled = sample.keys().isEmpty() || (!needsReads(sample) && !isCompiling);
+      if (sample.hasLiveWrites()
+          || (isCompiled && !sample.hasColdRows())
+          || System.nanoTime() >= deadlineNanos) {
+        return sample;
       }
       long startMillis = getCompilationMillis();
-      repeatRequests(
-          ROUND_NANOS,
-          () -> {
-            if (!sample.keys().isEmpty()) {
-              reads.sendIfFree(() -> sendDecision(client, sample));
-            }
-            writes.sendRequests();
-          });
+      sendRequests(client, sample, ROUND_NANOS);
       isCompiling =
           TimeUnit.MILLISECONDS.toNanos(getCompilationMillis() - startMillis)
               > MAX_COMPILER_SHARE * ROUND_NANOS;
@@ -139,12 +141,35 @@ public final class WarmUp {
   }
 
   /** A slow machine needs longer than readiness can wait, and often gets it before any traffic. */
-  private void sendRemainingWrites(long deadlineNanos) {
-    while (writes.isRunning()
-        && writes.getSuccessCount() < WRITE_COUNT
+  private void continueUntilTraffic(
+      FreshpipeClient client, WarmUpSample sample, long deadlineNanos) {
+    boolean needsPages = sample.baseBytes() > 0;
+    while ((needsPages || needsReads(sample) || needsWrites())
         && System.nanoTime() < deadlineNanos
         && !sampler.apply(false).join().hasLiveWrites()) {
-      repeatRequests(TRAFFIC_CHECK_NANOS, writes::sendRequests);
+      needsPages = rowMemoryPreparer.test(PREPARED_VERSION_COUNT * sample.baseBytes());
+      sendRequests(client, sample, TRAFFIC_CHECK_NANOS);
+    }
+  }
+
+  private boolean needsReads(WarmUpSample sample) {
+    return !sample.keys().isEmpty() && reads.getSuccessCount() < READ_COUNT;
+  }
+
+  private boolean needsWrites() {
+    return writes.isRunning() && writes.getSuccessCount() < WRITE_COUNT;
+  }
+
+  private void sendRequests(FreshpipeClient client, WarmUpSample sample, long durationNanos) {
+    long endNanos = System.nanoTime() + durationNanos;
+    while (System.nanoTime() < endNanos) {
+      if (needsReads(sample)) {
+        reads.sendIfFree(() -> sendDecision(client, sample));
+      }
+      if (needsWrites()) {
+        writes.sendRequests();
+      }
+      LockSupport.parkNanos(REQUEST_INTERVAL_NANOS);
     }
   }
 
@@ -155,14 +180,6 @@ public final class WarmUp {
         Duration.ofNanos(System.nanoTime() - startNanos).toMillis(),
         reads.getSuccessCount(),
         writes.getSuccessCount());
-  }
-
-  private static void repeatRequests(long durationNanos, Runnable sender) {
-    long endNanos = System.nanoTime() + durationNanos;
-    while (System.nanoTime() < endNanos) {
-      sender.run();
-      LockSupport.parkNanos(REQUEST_INTERVAL_NANOS);
-    }
   }
 
   private static CompletableFuture<Boolean> sendDecision(

@@ -36,6 +36,7 @@ class WarmUpTest {
           _ -> requestSample(),
           this::createClient,
           preparedBytes::set,
+          _ -> false,
           new ScratchWrites(
               "127.0.0.1", "127.0.0.1", NodeSecurity.NONE, new SystemClock(), () -> this.catalog));
 
