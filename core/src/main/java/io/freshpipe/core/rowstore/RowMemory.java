@@ -199,7 +199,7 @@ public final class RowMemory implements AutoCloseable {
    * Returns false once it has {@code byteCount}, or most of the limit. No event loop may call this.
    */
   public boolean tryReservePages(long byteCount) {
-    double targetBytes = Math.min(byteCount, RESERVABLE_FRACTION * nodeLimitBytes);
+    long targetBytes = Math.min(byteCount, (long) (RESERVABLE_FRACTION * nodeLimitBytes));
     for (int i = 0; i < RESERVED_PAGES_PER_CALL && getReservedBytes() < targetBytes; i++) {
       pool.addHugePage();
     }
