@@ -62,7 +62,7 @@ They are shared at the node and not at the metadata leader, whose queue and list
 On six CPUs, 128 concurrent requests now reach 321 a second with no failure, and 16 reach 41.
 
 - The erasures of a command have one time. A folded row took every erasure with its own time for one of its key, so another key's erased retry hid a later event with the same id. It now compares keys.
-- Ids are consecutive, so they lead cluster time by a millisecond for each key. Until the time has caught up, each live record is checked against the erasures. The command's 1,000 keys a request keep that to seconds.
+- Ids are consecutive, so they lead cluster time by a millisecond for each key. Until the time has caught up, each live record is checked against the erasures. The command's 1,000 keys a request keep that to seconds. The leader [compared those ids with times](bugs/erasure/bulk-erasure-is-partial.md).
 
 A file of 100,000 keys beside live load took 77 s on three CPUs, generator included. Its profile showed what any cluster with that many erasures would pay:
 

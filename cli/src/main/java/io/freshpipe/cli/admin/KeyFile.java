@@ -12,10 +12,17 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Reads a text file with one key on each line. */
 final class KeyFile {
   private static final int MAX_FILE_BYTES = 64 << 20;
+
+  /** Spaces, invisible characters and quotes, in all of Unicode. */
+  private static final String EDGE_CLASS = "[\\p{Z}\\p{Cf}\\p{Pi}\\p{Pf}\"'`]";
+
+  private static final Pattern AMBIGUOUS_PATTERN =
+      Pattern.compile("\\A" + EDGE_CLASS + "|\\p{Cc}|(" + EDGE_CLASS + "|[,;])\\z");
 
   /** A key, and the number of the first line that has it. */
   record Line(int number, String key) {}
@@ -35,9 +42,9 @@ final class KeyFile {
         continue;
       }
       // The erasure of a misread key would succeed, and leave the intended key's events.
-      if (!key.equals(key.strip()) || key.matches("(?s)\".*\"|.*\\p{Cntrl}.*|.*[,;]")) {
+      if (AMBIGUOUS_PATTERN.matcher(key).find()) {
         throw new CommandException(
-            "line %d of %s is ambiguous, so nothing is erased: it has surrounding spaces or quotes, a control character or a final delimiter; remove them, or pass such a key as an argument"
+            "line %d of %s is ambiguous, so nothing is erased: it starts or ends with a space, a quote or an invisible character, or has a control character or a final delimiter; remove them, or pass such a key as an argument"
                 .formatted(number, file));
       }
       if (keys.add(key)) {

@@ -26,7 +26,20 @@ class KeyFileTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {" c-1", "c-1 ", "\"c-1\"", "c-1,", "c-1\tclosed", "c\u0000-1"})
+  @ValueSource(
+      strings = {
+        " c-1",
+        "c-1 ",
+        "\"c-1\"",
+        "c-1,",
+        "c-1\tclosed",
+        "c\u0000-1",
+        "'c-1'",
+        "'0042",
+        "“c-1”",
+        "c-1\u00A0",
+        "\u200Bc-1"
+      })
   void refusesAnAmbiguousLine(String line) {
     assertThatThrownBy(() -> readKeys("c-0\n" + line, StandardCharsets.UTF_8))
         .hasMessageContainingAll("line 2", "ambiguous");

@@ -1,6 +1,7 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.core.erasure.LongKeys;
+import io.freshpipe.core.erasure.SharedKeyFields;
 import io.freshpipe.core.feature.Fingerprints;
 import io.freshpipe.core.objects.AcceptedLosses;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -16,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -44,7 +46,8 @@ public final class ErasureCommand {
           AdminResult.Status.BAD_REQUEST, String.valueOf(e.getMessage()));
     }
     Erasures erasures = catalog.getErasures();
-    if (erasures.entries().size() + keys.size() > MAX_ERASURE_COUNT) {
+    if (erasures.entries().size() + keys.size() + countSharedKeys(command, catalog, timeMillis)
+        > MAX_ERASURE_COUNT) {
       return CommandEffect.changeNothing(
           AdminResult.Status.CONFLICT,
           "the cluster would exceed its limit of "
@@ -100,8 +103,7 @@ public final class ErasureCommand {
                       .computeIfAbsent(key.entity(), _ -> new HashSet<>())
                       .add(stream.fields().get(key.fieldIndex()).type()));
     }
-    Set<FieldType> types = typesByEntity.get(command.entity());
-    if (types == null) {
+    if (!typesByEntity.containsKey(command.entity())) {
       throw new IllegalArgumentException(
           "unknown entity; the entities are " + typesByEntity.keySet());
     }
@@ -110,10 +112,16 @@ public final class ErasureCommand {
     List<byte[]> encodedKeys = new ArrayList<>();
     for (String key : keys) {
       try {
-        if (types.containsAll(Set.of(FieldType.STRING, FieldType.LONG))) {
-          checkSpelling(command.entity(), key, keySet, catalog.getErasures(), timeMillis);
+        // A request erases the key under these entities next, which must not fail halfway.
+        List<byte[]> encodings = new ArrayList<>();
+        for (String entity : SharedKeyFields.listEntities(catalog, command.entity(), key)) {
+          Set<FieldType> types = Objects.requireNonNull(typesByEntity.get(entity));
+          if (types.containsAll(Set.of(FieldType.STRING, FieldType.LONG))) {
+            checkSpelling(entity, key, keySet, catalog.getErasures(), timeMillis);
+          }
+          encodings.add(encodeKey(types.contains(FieldType.STRING) ? key : formatLongKey(key)));
         }
-        encodedKeys.add(encodeKey(types.contains(FieldType.STRING) ? key : formatLongKey(key)));
+        encodedKeys.add(encodings.getFirst());
       } catch (IllegalArgumentException e) {
         throw keys.size() == 1
             ? e
@@ -140,18 +148,38 @@ public final class ErasureCommand {
   private static void checkSpelling(
       String entity, String spelling, Set<String> commandKeys, Erasures erasures, long timeMillis) {
     String canonicalKey = LongKeys.findCanonicalKey(spelling);
-    if (canonicalKey == null || commandKeys.contains(canonicalKey)) {
-      return;
+    if (canonicalKey != null
+        && !commandKeys.contains(canonicalKey)
+        && !isRecentlyErased(entity, canonicalKey, erasures, timeMillis)) {
+      throw new IllegalArgumentException(
+          "the key is ambiguous: the string fields of entity '"
+              + entity
+              + "' store it as it is, and its long fields as the plain integer, which is another key; erase the plain integer first, and then this key within 10 minutes");
     }
-    byte[] key = canonicalKey.getBytes(StandardCharsets.UTF_8);
-    if (erasures.findErasures(key, 0, key.length).stream()
-        .noneMatch(
+  }
+
+  /** Returns how many erasures the command's keys still need under entities that share a field. */
+  private static long countSharedKeys(
+      AdminCommand.Erase command, Catalog catalog, long timeMillis) {
+    long count = 0;
+    for (String key : command.listKeys()) {
+      count +=
+          SharedKeyFields.listEntities(catalog, command.entity(), key).stream()
+              .skip(1)
+              .filter(entity -> !isRecentlyErased(entity, key, catalog.getErasures(), timeMillis))
+              .count();
+    }
+    return count;
+  }
+
+  private static boolean isRecentlyErased(
+      String entity, String key, Erasures erasures, long timeMillis) {
+    byte[] bytes = key.getBytes(StandardCharsets.UTF_8);
+    return erasures.findErasures(bytes, 0, bytes.length).stream()
+        .anyMatch(
             erasure ->
                 erasure.entity().equals(entity)
-                    && timeMillis - erasure.timeMillis() <= CANONICAL_KEY_WINDOW_MILLIS)) {
-      throw new IllegalArgumentException(
-          "the key is ambiguous: the entity's string fields store it as it is, and its long fields as the plain integer, which is another key; erase the plain integer first, and then this key within 10 minutes");
-    }
+                    && timeMillis - erasure.timeMillis() <= CANONICAL_KEY_WINDOW_MILLIS);
   }
 
   /**

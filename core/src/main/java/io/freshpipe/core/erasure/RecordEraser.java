@@ -23,12 +23,13 @@ import org.jspecify.annotations.Nullable;
  * Applies the erasures of {@code catalog} through {@code maxId} to records. Thread-safe.
  *
  * @param batchId the keys that this batch precedes are not searched
+ * @param endTimeMillis no erasure with this time or a later one applies
  */
-public record RecordEraser(Catalog catalog, long maxId, long batchId) {
+public record RecordEraser(Catalog catalog, long maxId, long batchId, long endTimeMillis) {
   public static final RecordEraser NONE = new RecordEraser(Catalog.EMPTY, 0);
 
   public RecordEraser(Catalog catalog, long maxId) {
-    this(catalog, maxId, Long.MAX_VALUE);
+    this(catalog, maxId, Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
   /**
@@ -37,7 +38,7 @@ public record RecordEraser(Catalog catalog, long maxId, long batchId) {
    * events.
    */
   public static RecordEraser forBatch(Catalog catalog, long batchId) {
-    return new RecordEraser(catalog, batchId, batchId);
+    return new RecordEraser(catalog, batchId, batchId, Long.MAX_VALUE);
   }
 
   public static RecordEraser forAllErasures(Catalog catalog) {
@@ -60,6 +61,11 @@ public record RecordEraser(Catalog catalog, long maxId, long batchId) {
     Erasures erasures = catalog.getErasures();
     return forBatch(
         catalog, Math.max(erasures.progress().batchId(), erasures.getResendFilter().collectedId()));
+  }
+
+  /** Omits the erasures from {@code timeMillis} on. An id can be minutes ahead of its time. */
+  public RecordEraser withEndTime(long timeMillis) {
+    return new RecordEraser(catalog, maxId, batchId, timeMillis);
   }
 
   /** Like {@link #eraseRecord}, for the record at a cursor. */
@@ -166,9 +172,13 @@ public record RecordEraser(Catalog catalog, long maxId, long batchId) {
 
     ByteBuffer key = maxId == 0 ? null : findKeyField(stream, binding.fieldIndex(), record);
     return key != null
-        && findErasures(key).stream()
-            .anyMatch(
-                erasure -> erasure.id() <= maxId && erasure.entity().equals(binding.entity()));
+        && findErasures(key).stream().anyMatch(erasure -> appliesTo(erasure, binding));
+  }
+
+  private boolean appliesTo(Erasure erasure, StreamSchema.KeyBinding binding) {
+    return erasure.id() <= maxId
+        && erasure.timeMillis() < endTimeMillis
+        && erasure.entity().equals(binding.entity());
   }
 
   private boolean mayCover(FieldValues record, long logAppendTime) {
@@ -203,8 +213,7 @@ public record RecordEraser(Catalog catalog, long maxId, long batchId) {
     long time = Math.min(record.getTimeMillis(), logAppendTime);
     Erasure earliest = null;
     for (Erasure erasure : findErasures(key)) {
-      if (erasure.id() <= maxId
-          && erasure.entity().equals(binding.entity())
+      if (appliesTo(erasure, binding)
           && (earliest == null || erasure.id() < earliest.id())
           && (time <= erasure.timeMillis()
               || isErasedResend(erasure, stream, eventId, record, logAppendTime))) {

@@ -106,9 +106,7 @@ final class ErasureFilter {
    * They may cover {@code match} by its event time, although the resend filter lacks its id.
    */
   private RecordEraser selectAliasEraser(StoredCopy match) {
-    RecordEraser requested = RecordEraser.forRequestedBatch(catalog);
-    long maxId = Math.clamp(match.selectLogAppendTime() - 1, 0, requested.maxId());
-    return new RecordEraser(catalog, maxId, requested.batchId());
+    return RecordEraser.forRequestedBatch(catalog).withEndTime(match.selectLogAppendTime());
   }
 
   /**
@@ -121,7 +119,12 @@ final class ErasureFilter {
     StreamSchema stream = Objects.requireNonNull(catalog.findStream(record.getStreamId()));
     return stream.keys().stream().anyMatch(StreamSchema.KeyBinding::isRekeying)
         ? RecordEraser.forCollectedBatch(catalog)
-        : new RecordEraser(
-            catalog, Math.max(catalog.getErasureProgress().batchId(), entry.logAppendTime - 1));
+        : eraser.withEndTime(isErasedByBatch(record) ? Long.MAX_VALUE : entry.logAppendTime);
+  }
+
+  private boolean isErasedByBatch(RecordCursor record) {
+    return new RecordEraser(catalog, catalog.getErasureProgress().batchId())
+            .eraseLogRecord(record, entry.logAppendTime)
+        == null;
   }
 }

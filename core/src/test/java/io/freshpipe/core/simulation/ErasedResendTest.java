@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -469,13 +470,13 @@ class ErasedResendTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void lateEventThatIsRetriedOnceTheBatchIsRequestedLeavesNoKey(boolean isAfterBatch)
-      throws IOException {
+  @CsvSource({"false, 0", "true, 0", "false, 3000", "true, 3000"})
+  void lateEventThatIsRetriedOnceTheBatchIsRequestedLeavesNoKey(
+      boolean isAfterBatch, int idLeadMillis) throws IOException {
     try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
       cluster.postponeBatches();
       Map<String, Object> lateEvent = createEvent(cluster, "late", 0);
-      cluster.eraseKey("card", CARD, false);
+      eraseCardAfterOtherKeys(cluster, idLeadMillis);
       writeEvent(cluster, lateEvent);
       cluster.eraseKey("card", "unknown", true);
       cluster.test.waitUntil(
@@ -491,6 +492,29 @@ class ErasedResendTest {
       assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(0L);
       assertThat(cluster.findCopies(CARD)).isEmpty();
     }
+  }
+
+  @Test
+  void lateEventIsADuplicateWhileItsErasureHasAnIdAheadOfTheTime() {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      cluster.postponeBatches();
+      Map<String, Object> lateEvent = createEvent(cluster, "late", 0);
+      eraseCardAfterOtherKeys(cluster, 3000);
+      assertThat(cluster.getErasures().lastId())
+          .isGreaterThan(cluster.test.timeline.getWallMillis() + 1000);
+
+      assertThat(cluster.test.writeEvents(cluster.client, "payments", List.of(lateEvent)))
+          .extracting(WriteResult::status)
+          .containsExactly(WriteStatus.DUPLICATE);
+    }
+  }
+
+  /** Each other key raises the card's erasure id by a millisecond. */
+  private static void eraseCardAfterOtherKeys(ErasureFixture cluster, int keyCount) {
+    List<String> keys =
+        Stream.concat(IntStream.range(0, keyCount).mapToObj(i -> "key-" + i), Stream.of(CARD))
+            .toList();
+    cluster.eraseKey("card", keys.getFirst(), false, keys.stream().skip(1).toArray(String[]::new));
   }
 
   private static void writeLateEventUnderMerchant(ErasureFixture cluster, int delaySeconds) {
