@@ -224,7 +224,11 @@ class ErasureIntegrationTest {
           ClusterFixture.createPayment("future", nowMillis + 280_000, CARD).put("device_id", "d1"),
           ClusterFixture.createPayment("other", nowMillis + 280_000, CARD).put("device_id", "d2"));
 
-      cluster.runSuccessfully("erase", "device", "d1");
+      // A scan of all partitions for each key would exceed the command's timeout.
+      String keyLines =
+          IntStream.range(0, 999).mapToObj(index -> "unused-" + index + "\n").collect(joining());
+      cluster.runSuccessfully(
+          "erase", "device", "--keys-file", cluster.writeFile("keys.txt", keyLines + "d1"));
 
       assertThat(cluster.runSuccessfully("status", "--json").parseJson().path("rekeys")).hasSize(1);
       ObjectStore objects = new DirectoryStore(store);

@@ -1,29 +1,23 @@
 package io.freshpipe.server.objects;
 
 import io.freshpipe.client.FreshpipeClient;
-import io.freshpipe.client.HistoryScan;
 import io.freshpipe.core.backup.BackupRepository;
 import io.freshpipe.core.backup.BackupWriter;
 import io.freshpipe.core.backup.RequestRunner;
 import io.freshpipe.core.backup.TailRepairer;
 import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.control.ErasureCommand;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.objects.AcceptedLosses;
 import io.freshpipe.core.objects.ClusterKey;
-import io.freshpipe.core.objects.ErasureOwners;
 import io.freshpipe.core.objects.IdentifiedStore;
 import io.freshpipe.core.objects.ObjectKey;
-import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicState;
-import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.Erasure;
-import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.Response;
@@ -33,10 +27,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -60,7 +52,6 @@ public final class BackupService {
   private static final long RETRY_DELAY_MILLIS = 250;
   private static final long POSITION_INTERVAL_SECONDS = 2;
   private static final int POSITIONS_PER_DELETION = 30;
-  private static final int MAX_CONCURRENT_ERASURES = 32;
 
   private final int nodeId;
   private final ObjectStore store;
@@ -184,65 +175,7 @@ public final class BackupService {
    * @param keys the requested key of each erasure
    */
   public CompletableFuture<Void> storeErasures(List<Erasure> erasures, List<String> keys) {
-    CompletableFuture<?>[] chains = new CompletableFuture<?>[MAX_CONCURRENT_ERASURES];
-    Arrays.fill(chains, CompletableFuture.completedFuture(null));
-    for (int index = 0; index < erasures.size(); index++) {
-      Erasure erasure = erasures.get(index);
-      String key = ErasureCommand.findStoredKey(keys.get(index), erasure);
-      chains[index % chains.length] =
-          chains[index % chains.length].thenCompose(_ -> storeErasure(erasure, key));
-    }
-    return CompletableFuture.allOf(chains);
-  }
-
-  private CompletableFuture<Void> storeErasure(Erasure erasure, String key) {
-    CompletableFuture<Void> result = new CompletableFuture<>();
-    Thread thread =
-        Thread.startVirtualThread(
-            () -> {
-              try {
-                ErasureOwners.writeOwner(
-                    store, erasure, Objects.requireNonNull(metadataSource.get()).history());
-                StoredErasures.writeErasure(store, erasure);
-                storeFutureEvents(erasure, key);
-                result.complete(null);
-              } catch (IOException | InterruptedException | RuntimeException e) {
-                result.completeExceptionally(e);
-              }
-            });
-    CompletableFuture.delayedExecutor(TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .execute(
-            () -> {
-              if (result.completeExceptionally(
-                  new IOException("no answer within " + TIMEOUT_SECONDS + " s"))) {
-                thread.interrupt();
-              }
-            });
-    return result;
-  }
-
-  private void storeFutureEvents(Erasure erasure, String key)
-      throws IOException, InterruptedException {
-    while (true) {
-      ClusterMetadata metadata = Objects.requireNonNull(metadataSource.get());
-      Erasures erasures = metadata.catalog().getErasures();
-      if (erasures.getResendFilter().collectedId() >= erasure.id()) {
-        // The leaders have stored the ids for the batch.
-        return;
-      }
-      try {
-        ErasedEvents events =
-            new FutureEventReader(client, erasure, key)
-                .readEvents(metadata.catalog(), metadata.getPartitionCount());
-        if (!events.idHashes().isEmpty()) {
-          StoredErasures.writeEvents(store, erasure, events);
-        }
-        return;
-      } catch (HistoryScan.ScanException e) {
-        LOGGER.debug("The scan for erasure {} failed: {}", erasure.id(), e.toString());
-        Thread.sleep(RETRY_DELAY_MILLIS);
-      }
-    }
+    return new ErasureUploader(store, client, metadataSource).storeErasures(erasures, keys);
   }
 
   private interface Operation<T> {

@@ -2,6 +2,7 @@ package io.freshpipe.server.objects;
 
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.HistoryScan;
+import io.freshpipe.core.control.ErasureCommand;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -15,57 +16,103 @@ import io.freshpipe.protocol.record.ScalarValues;
 import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
-import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
- * Reads the ids of an erased key's future-dated events. A cluster that is restored from before such
- * an event has no other way to tell its resend from a later event.
+ * Reads the ids of erased keys' future-dated events. A cluster that is restored from before such an
+ * event has no other way to tell its resend from a later event. Both reads throw {@link
+ * HistoryScan.ScanException} if a batch or a split has followed their catalog, and may be repeated.
  */
 final class FutureEventReader {
   private final FreshpipeClient client;
-  private final Erasure erasure;
-  private final ScanQuery.Key key;
-  private final SortedSet<Long> idHashes = new TreeSet<>();
-  private long maxTimeMillis;
+  private final String entity;
+  private final long timeMillis;
+  private final List<ErasedKey> keys = new ArrayList<>();
 
-  FutureEventReader(FreshpipeClient client, Erasure erasure, String key) {
+  private static final class ErasedKey {
+    final Erasure erasure;
+    final String key;
+    final SortedSet<Long> idHashes = new TreeSet<>();
+    long maxTimeMillis;
+
+    ErasedKey(Erasure erasure, String key) {
+      this.erasure = erasure;
+      this.key = key;
+    }
+
+    void addEvent(StreamSchema stream, ScanRow row) {
+      RecordCursor record = RecordCursor.openRecord(row.record());
+      long maxCopyTime = RecordTimes.computeMaxCopyTime(record.getTimeMillis());
+      if (Math.min(record.getTimeMillis(), row.time()) <= erasure.timeMillis()
+          && maxCopyTime > erasure.timeMillis()) {
+        maxTimeMillis = Math.max(maxTimeMillis, maxCopyTime);
+        idHashes.add(
+            erasure.hashEventId(
+                stream.name(),
+                record.getArray(),
+                record.getEventIdStart(),
+                record.getEventIdLength()));
+      }
+    }
+  }
+
+  /** Takes the erasures of one command, which have one entity and time, and their keys. */
+  FutureEventReader(FreshpipeClient client, List<Erasure> erasures, List<String> requestedKeys) {
     this.client = client;
-    this.erasure = erasure;
-    this.key = new ScanQuery.Key(key);
+    entity = erasures.getFirst().entity();
+    timeMillis = erasures.getFirst().timeMillis();
+    for (int i = 0; i < erasures.size(); i++) {
+      Erasure erasure = erasures.get(i);
+      keys.add(new ErasedKey(erasure, ErasureCommand.findStoredKey(requestedKeys.get(i), erasure)));
+    }
   }
 
   /**
-   * Throws {@link HistoryScan.ScanException} if a batch or a split has followed {@code catalog}.
+   * Scans all partitions once for all keys, if the entity is being added to a stream. An event may
+   * then be stored only under its other keys. It must end before any {@link #readEvents}.
    */
-  ErasedEvents readEvents(Catalog catalog, int partitionCount) throws InterruptedException {
-    StreamSchema.KeyBinding entity = null;
+  void readRekeyingStreams(Catalog catalog, int partitionCount) throws InterruptedException {
     for (StreamSchema stream : catalog.streams()) {
       for (StreamSchema.KeyBinding binding : stream.keys()) {
-        if (binding.entity().equals(erasure.entity())) {
-          entity = binding;
-          if (binding.isRekeying()) {
-            readOtherKeys(catalog, stream, binding, partitionCount);
-          }
+        if (binding.entity().equals(entity) && binding.isRekeying()) {
+          readOtherKeys(catalog, stream, binding, partitionCount);
         }
       }
     }
-    if (entity != null) {
-      readKey(catalog, entity, partitionCount);
-    }
-    return new ErasedEvents(erasure.id(), maxTimeMillis, List.copyOf(idHashes));
   }
 
-  private void readKey(Catalog catalog, StreamSchema.KeyBinding binding, int partitionCount)
+  /** Returns the events of the erasure with {@code index}. Each index may have its own thread. */
+  ErasedEvents readEvents(int index, Catalog catalog, int partitionCount)
       throws InterruptedException {
-    int partition = Partitioner.computePartition(binding.entityId(), key.toBytes(), partitionCount);
+    ErasedKey key = keys.get(index);
+    StreamSchema.KeyBinding binding =
+        catalog.streams().stream()
+            .flatMap(stream -> stream.keys().stream())
+            .filter(each -> each.entity().equals(entity))
+            .findFirst()
+            .orElse(null);
+    if (binding != null) {
+      readKey(key, catalog, binding, partitionCount);
+    }
+    return new ErasedEvents(key.erasure.id(), key.maxTimeMillis, List.copyOf(key.idHashes));
+  }
+
+  private void readKey(
+      ErasedKey key, Catalog catalog, StreamSchema.KeyBinding binding, int partitionCount)
+      throws InterruptedException {
+    ScanQuery.Key scanKey = new ScanQuery.Key(key.key);
+    int partition =
+        Partitioner.computePartition(binding.entityId(), scanKey.toBytes(), partitionCount);
     openScan(
             catalog,
             EventSelection.ALL_STREAMS,
             binding,
-            List.of(key),
+            List.of(scanKey),
             new PartitionKeys(partition, partitionCount))
         .forEachRow(
             row -> {
@@ -73,16 +120,16 @@ final class FutureEventReader {
                   catalog.findStream(RecordCursor.openRecord(row.record()).getStreamId());
               // A stream that the catalog lacks was created after the erasure.
               if (stream != null) {
-                addEvent(stream, row);
+                key.addEvent(stream, row);
               }
             });
   }
 
-  /** During the rekey of {@code binding}, an event may be stored only under its other keys. */
   private void readOtherKeys(
       Catalog catalog, StreamSchema stream, StreamSchema.KeyBinding binding, int partitionCount)
       throws InterruptedException {
-    String keyText = new String(key.toBytes(), StandardCharsets.UTF_8);
+    Map<String, List<ErasedKey>> keysByText =
+        keys.stream().collect(Collectors.groupingBy(key -> key.key));
     FieldType type = stream.fields().get(binding.fieldIndex()).type();
     for (StreamSchema.KeyBinding other : stream.keys()) {
       if (other.isRekeying()) {
@@ -100,8 +147,10 @@ final class FutureEventReader {
                   Object value =
                       ScalarValues.getField(
                           RecordCursor.openRecord(row.record()), binding.fieldIndex(), type);
-                  if (value != null && value.toString().equals(keyText)) {
-                    addEvent(stream, row);
+                  if (value != null) {
+                    keysByText
+                        .getOrDefault(value.toString(), List.of())
+                        .forEach(key -> key.addEvent(stream, row));
                   }
                 });
       }
@@ -112,33 +161,18 @@ final class FutureEventReader {
       Catalog catalog,
       int streamId,
       StreamSchema.KeyBinding binding,
-      List<ScanQuery.Key> keys,
+      List<ScanQuery.Key> scanKeys,
       PartitionKeys partition) {
-    long startTime = RecordTimes.computeMinCopyTime(erasure.timeMillis());
+    long startTime = RecordTimes.computeMinCopyTime(timeMillis);
     ScanQuery query =
         new ScanQuery(
                 ScanQuery.Kind.EVENTS,
                 binding.entityId(),
                 List.of(),
                 new EventSelection(streamId, startTime, Long.MAX_VALUE),
-                keys)
+                scanKeys)
             // A repeated command must also get the events of the key's pending erasures.
             .withErasureId(catalog.getErasureProgress().batchId());
     return client.openScan(partition, query, new byte[0]);
-  }
-
-  private void addEvent(StreamSchema stream, ScanRow row) {
-    RecordCursor record = RecordCursor.openRecord(row.record());
-    long maxCopyTime = RecordTimes.computeMaxCopyTime(record.getTimeMillis());
-    if (Math.min(record.getTimeMillis(), row.time()) <= erasure.timeMillis()
-        && maxCopyTime > erasure.timeMillis()) {
-      maxTimeMillis = Math.max(maxTimeMillis, maxCopyTime);
-      idHashes.add(
-          erasure.hashEventId(
-              stream.name(),
-              record.getArray(),
-              record.getEventIdStart(),
-              record.getEventIdLength()));
-    }
   }
 }
