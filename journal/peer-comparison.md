@@ -42,6 +42,20 @@ $C --only freshpipe $B --bench-option=--base-port=18100 320000 240000 280000; wa
 - The peer is faster than in the next section: it had a quieter machine, and its lowest rate served as a warm-up. Its high rates were tried with 6 partitions only.
 - The peer fails by its replay, which stops at about 0.95 million events/s. freshpipe fails by late decisions, with a core idle.
 
+### What saturates
+
+These are single 12 s profiles of one node, on a busy machine and a slightly later commit. Both distort the shares, and neither is of the runs above.
+
+| run | the node's CPU time | within its largest part |
+| --- | --- | --- |
+| Uncapped replay, 6.4 million events/s, with the generator on the same six CPUs | Replay and copies 48%, the loop 27%, compilers 10% | Aggregating 23%, scanning and decoding 16%, copying bases 14%, writing them 13%, projecting 9%, merging them 9% |
+| 144,000 events/s offered to four CPUs. The generator's two were saturated, and 4 s late | The loop 37%, compilers 17%, replay and copies 14%, sealing 8% | Appending to rows' chains 20%, flushes 15%, decoding requests 11%, reads 10%, projecting 9% |
+
+- **The uncapped replay** has a flat profile, and [the ceiling](cpu-headroom.md) allows 5.1 cores where it used 4.3. That alone would not give 10x.
+- **The live rate** probably ends at each node's one loop, since a core stays idle. The loops' load was not recorded at 320,000. At 280,000 the nodes take 16 µs an event.
+  The target of 480,000 leaves 12.5 µs even with all six cores busy.
+- **Send-to-visible** was 10 to 12 ms, as before, and acknowledgment p99.9 was 9 to 10.5 of that. The ratio fell because the peer's tail did.
+
 ## Commit 7d1132ec
 
 Three alternated rounds of `compare.py --warm-up 20` on an idle 32-core machine. No run had a violation. Windows were 15 s, or 10 s at high rates.
