@@ -38,7 +38,7 @@ $C --only freshpipe $B --bench-option=--base-port=18100 320000 240000 280000; wa
 
 - **freshpipe's run at 320,000 shared the disk with the import of `large`,** as did the peer's start and its lowest rate. That may have cost freshpipe this step, which would give 2x.
   Its first round also had 29 s of steal time; the other five runs had at most 2.
-- freshpipe's generator was 1.0 ms late at p99 at the base rate, and the peer's 0.2 to 0.3 ms. That counts in every read. Without it the read ratio would still be under 1.5x.
+- freshpipe's generator was 1.0 ms late at p99 at the base rate, and the peer's 0.2 to 0.3 ms. That is its producers' tick, which counts in send-to-visible but not in reads.
 - The peer is faster than in the next section: it had a quieter machine, and its lowest rate served as a warm-up. Its high rates were tried with 6 partitions only.
 - The peer fails by its replay, which stops at about 0.95 million events/s. freshpipe fails by late decisions, with a core idle.
 
