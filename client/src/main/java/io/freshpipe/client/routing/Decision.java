@@ -63,6 +63,8 @@ final class Decision {
   // The ends of the wait for other calls' lower offsets, once it has begun.
   private long slowCallDeadline;
   private long orderDeadline = Long.MAX_VALUE;
+  private @Nullable SharedReads sharedReads;
+  private boolean hadPartialAnswer;
   private boolean isStarted;
   private @Nullable ClockReadings lastReadings;
 
@@ -164,7 +166,9 @@ final class Decision {
 
   private @Nullable ViewEntry findView(KeyRead read) {
     RoutingTable table = context.routing().findTable();
-    return table == null ? null : table.catalog().findView(read.view(), read.version());
+    return table == null
+        ? null
+        : context.routing().getViews().findView(read.view(), read.version());
   }
 
   private void startReads() {
@@ -208,13 +212,13 @@ final class Decision {
                 || (!DecisionWrite.hasSessionFallback(options) && !write.hasSpareReplicas(now)));
     Map<EntityKey, PendingRead> lastReadByKey =
         reads.size() > MAX_SEARCHED_READS ? new HashMap<>() : null;
+    sharedReads = hadPartialAnswer ? null : SharedReads.planReads(context, reads, this::isRoutable);
     for (int i = 0; i < reads.size() && !isSessionReset; i++) {
-      ViewEntry view = findView(reads.get(i));
-      if (view != null
-          && !reads.get(i).hasNullKeyPart()
-          && !isInvalid(reads.get(i))
-          && findReferenceError(reads.get(i)) == null) {
-        startRead(i, view.definition(), lastReadByKey);
+      int firstIndex = sharedReads == null ? i : sharedReads.getFirstIndex(i);
+      if (firstIndex < i) {
+        pendingReadsByIndex[i] = pendingReadsByIndex[firstIndex];
+      } else if (isRoutable(reads.get(i))) {
+        startRead(i, Objects.requireNonNull(findView(reads.get(i))).definition(), lastReadByKey);
       }
     }
     if (write != null && !write.isStarted()) {
@@ -224,6 +228,13 @@ final class Decision {
       times.recordWriteEnd(now);
     }
     requestAdvance();
+  }
+
+  private boolean isRoutable(KeyRead read) {
+    return findView(read) != null
+        && !read.hasNullKeyPart()
+        && !isInvalid(read)
+        && findReferenceError(read) == null;
   }
 
   private boolean hasCompleteKey() {
@@ -324,7 +335,7 @@ final class Decision {
             read,
             view.entityId(),
             storedKey,
-            arguments,
+            sharedReads == null ? arguments : sharedReads.addOtherViews(index, arguments),
             options,
             session,
             findPreviousRead(view.entityId(), storedKey, lastReadByKey),
@@ -365,16 +376,25 @@ final class Decision {
     }
   }
 
-  /** Starts over under a new history id, which may void the reads' offsets and entity ids. */
+  /**
+   * Starts over under a new history id, which may void the reads' offsets and entity ids, or
+   * without {@link SharedReads}.
+   */
   private boolean tryRestart() {
+    boolean isPartial =
+        sharedReads != null
+            && sharedReads.hasPartialAnswer(pendingReadsByIndex, context.scheduler().getNow());
+    hadPartialAnswer |= isPartial;
     if (pendingReads.isEmpty()
-        || (historyId.equals(context.routing().getTable().history().getCurrentId())
+        || (!isPartial
+            && historyId.equals(context.routing().getTable().history().getCurrentId())
             && historyId.equals(session.getHistoryId()))) {
       return false;
     }
     pendingReads.forEach(PendingRead::cancel);
     pendingReads.clear();
     Arrays.fill(pendingReadsByIndex, null);
+    sharedReads = null;
     lastReadings = null;
     orderedCall.setResults(List.of(), /* newIsSettled= */ false);
     start();
@@ -413,7 +433,12 @@ final class Decision {
       }
       for (int i = 0; isComplete && i < reads.size(); i++) {
         PendingRead read = pendingReadsByIndex[i];
-        results.add(read == null ? refuseUnroutedRead(reads.get(i)) : read.deliver(now, refusal));
+        results.add(
+            read == null
+                ? refuseUnroutedRead(reads.get(i))
+                : sharedReads == null
+                    ? read.deliver(now, refusal)
+                    : sharedReads.deliver(i, read, now, refusal));
       }
     }
     if (isComplete) {

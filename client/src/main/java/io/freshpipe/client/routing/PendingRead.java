@@ -155,6 +155,10 @@ final class PendingRead {
     }
   }
 
+  ReadCause getFailureCause() {
+    return failures.getCause();
+  }
+
   long getMaxStalenessNanos() {
     return options.maxStaleness().toNanos();
   }
@@ -473,7 +477,7 @@ final class PendingRead {
     return options.onStale() == OnStale.MARK || isFresh(answer, now);
   }
 
-  private @Nullable Answer selectAnswer(long now) {
+  @Nullable Answer selectAnswer(long now) {
     Answer positionAnswer = findPositionAnswer(now);
     return positionAnswer == null ? bestAnswer : positionAnswer;
   }

@@ -144,7 +144,7 @@ final class ReadTarget {
             ? Answer.MAX_BOUND_NANOS
             : Math.min(response.boundNanos(), Answer.MAX_BOUND_NANOS);
     long summedBound = nodeBound + attempt.getPeerElapsedNanos();
-    ViewEntry view = context.routing().getTable().catalog().findView(response.viewId());
+    ViewEntry view = context.routing().getViews().findView(response.viewId());
     if (view == null
         || view.definition().entityId() != entityId
         || !view.definition().name().equals(read.view())) {

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * therefore sees every command that was answered before its registration.
  */
 final class RoutingCache {
+  private static final long SHARING_PAUSE_NANOS = 60 * Scheduler.SECOND;
   static final String UNCONFIRMED_ERROR =
       "no reachable node is in contact with a metadata leader, so the catalog may be outdated";
 
@@ -57,6 +58,8 @@ final class RoutingCache {
   private final Deque<Long> clockOffsetSamples = new ArrayDeque<>();
   private final Map<Integer, String> zonesByNode = new HashMap<>();
   private final Map<FingerprintKey, Long> fingerprints = new HashMap<>();
+  private ViewIndex views = new ViewIndex(Catalog.EMPTY);
+  private long sharingResumesAt = Long.MIN_VALUE;
   private final List<Runnable> partitionCountListeners = new ArrayList<>();
   private final List<Runnable> writtenKeyListeners = new ArrayList<>();
   private volatile @Nullable RoutingTable table;
@@ -126,6 +129,24 @@ final class RoutingCache {
     return fingerprints.computeIfAbsent(
         new FingerprintKey(view.id(), partitionCount),
         key -> ViewFingerprint.computeHash(view, getTable().catalog(), partitionCount));
+  }
+
+  /** Valid once there is a table. */
+  ViewIndex getViews() {
+    Catalog catalog = getTable().catalog();
+    if (!views.isOf(catalog)) {
+      views = new ViewIndex(catalog);
+    }
+    return views;
+  }
+
+  boolean canShareReads() {
+    return table != null && scheduler.getNow() >= sharingResumesAt;
+  }
+
+  /** Stops {@link SharedReads} for a while, since a node of an earlier release has ignored one. */
+  void pauseSharedReads() {
+    sharingResumesAt = scheduler.getNow() + SHARING_PAUSE_NANOS;
   }
 
   @Nullable String findZone(int nodeId) {

@@ -3,7 +3,6 @@ package io.freshpipe.core.feature;
 import io.freshpipe.core.expression.CompiledExpression;
 import io.freshpipe.core.expression.EvaluationException;
 import io.freshpipe.core.expression.Value;
-import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
@@ -49,8 +48,8 @@ public final class AnswerComposer implements FieldValues {
   private final List<CompiledExpression> derived;
   private final int[][] derivedInputSlots;
   private final Value[] values;
-  private final int[] encodedStarts;
-  private final int[] encodedLengths;
+  private final int storedCount;
+  private final BitSet derivedInputs = new BitSet();
   private final BitSet allSlots = new BitSet();
   private final BitSet selectedSlots = new BitSet();
   // The selected slots, and those that their expressions name.
@@ -78,7 +77,7 @@ public final class AnswerComposer implements FieldValues {
                   .size();
     }
     this.derived = derived;
-    int storedCount = firstSlots[groupIds.size()];
+    storedCount = firstSlots[groupIds.size()];
     answerSlots =
         IntStream.concat(
                 view.locations().stream()
@@ -112,8 +111,7 @@ public final class AnswerComposer implements FieldValues {
             .toArray(int[][]::new);
     values = new Value[slotCount];
     Arrays.setAll(values, _ -> new Value());
-    encodedStarts = new int[storedCount];
-    encodedLengths = new int[storedCount];
+    Arrays.stream(derivedInputSlots).flatMapToInt(Arrays::stream).forEach(derivedInputs::set);
     isIdentity =
         groupIds.size() == 1
             && Arrays.equals(answerSlots, IntStream.range(0, storedCount).toArray());
@@ -178,7 +176,7 @@ public final class AnswerComposer implements FieldValues {
     usedSlots.clear();
     usedSlots.or(selectedSlots);
     for (int i = derived.size() - 1; i >= 0 && !selectsAll; i--) {
-      if (usedSlots.get(encodedStarts.length + i)) {
+      if (usedSlots.get(storedCount + i)) {
         for (int inputSlot : derivedInputSlots[i]) {
           usedSlots.set(inputSlot);
         }
@@ -226,6 +224,12 @@ public final class AnswerComposer implements FieldValues {
    * @param maxBytes the size of {@code output} above which it is left incomplete
    */
   public void writeAnswer(ByteWriter groupFeatures, long time, int maxBytes, ByteWriter output) {
+    writeAnswer(new GroupValues(groupFeatures), time, maxBytes, output);
+  }
+
+  /** Like the other overload, for values that several answers can share. */
+  public void writeAnswer(GroupValues groups, long time, int maxBytes, ByteWriter output) {
+    ByteWriter groupFeatures = groups.features;
     if (isTable) {
       TableRows.writeAnswer(groupFeatures, answerSlots.length - 1, output);
       return;
@@ -235,20 +239,22 @@ public final class AnswerComposer implements FieldValues {
       return;
     }
     evaluatedAt = time;
-    readGroups(groupFeatures);
+    groups.indexSlots(firstSlots);
+    incompleteSlots.clear();
+    incompleteSlots.or(unknownRequestSlots);
+    incompleteSlots.or(groups.incompleteSlots);
     for (int i = 0; i < answerSlots.length && output.getSize() <= maxBytes; i++) {
       int slot = answerSlots[i];
-      int derivedIndex = slot - encodedStarts.length;
-      if (derivedIndex < 0 && values[slot].isError()) {
-        values[slot].setError(
-            "feature " + definition.features().get(i).name() + " is " + values[slot].getError());
+      int derivedIndex = slot - storedCount;
+      if (derivedIndex < 0 && derivedInputs.get(slot)) {
+        loadStoredValue(groups, i, slot);
       } else if (derivedIndex >= 0 && usedSlots.get(slot)) {
         evaluateDerived(derivedIndex, slot);
       }
       if (!selectedSlots.get(slot)) {
         output.writeByte(ValueTag.NULL);
       } else if (derivedIndex < 0) {
-        output.writeRaw(groupFeatures.getArray(), encodedStarts[slot], encodedLengths[slot]);
+        groups.copyValue(slot, output);
       } else {
         ValueCodec.writeTagged(derived.get(derivedIndex).getType(), values[slot], output);
       }
@@ -269,23 +275,14 @@ public final class AnswerComposer implements FieldValues {
     }
   }
 
-  private void readGroups(ByteWriter groupFeatures) {
-    incompleteSlots.clear();
-    incompleteSlots.or(unknownRequestSlots);
-    ByteReader input = new ByteReader(groupFeatures.getArray(), 0, groupFeatures.getSize());
-    for (int group = 0; group < groupIds.size(); group++) {
-      for (int slot = firstSlots[group]; slot < firstSlots[group + 1]; slot++) {
-        encodedStarts[slot] = input.getPosition();
-        values[slot].readTagged(input);
-        encodedLengths[slot] = input.getPosition() - encodedStarts[slot];
-      }
-      while (input.hasRemaining()
-          && input.getArray()[input.getPosition()] == ValueTag.INCOMPLETE_FEATURES) {
-        input.skipBytes(1);
-        for (int featureIndex : input.readList(input::readVarInt)) {
-          incompleteSlots.set(firstSlots[group] + featureIndex);
-        }
-      }
+  private void loadStoredValue(GroupValues groups, int featureIndex, int slot) {
+    groups.loadValue(slot, values[slot]);
+    if (values[slot].isError()) {
+      values[slot].setError(
+          "feature "
+              + definition.features().get(featureIndex).name()
+              + " is "
+              + values[slot].getError());
     }
   }
 

@@ -4,6 +4,7 @@ import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.serving.ErasedKeyRows;
 import io.freshpipe.protocol.message.Request.Read;
 import io.freshpipe.protocol.message.Response;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,8 @@ final class QueuedRead {
   /** Replaces the index's rows if the key or its group is erased. */
   @Nullable ErasedKeyRows erasedRows;
 
+  private @Nullable List<QueuedRead> otherReads;
+
   QueuedRead(
       Read request,
       Consumer<Response> reply,
@@ -55,6 +58,21 @@ final class QueuedRead {
     expiryNanos = ReadAdmission.computeExpiryNanos(request, clockCheck.arrivalNanos());
     this.clockCheck = clockCheck;
     this.position = position;
+  }
+
+  /** Returns a read of each of the request's other views, for its checks alone. */
+  List<QueuedRead> getOtherReads() {
+    if (otherReads == null) {
+      otherReads =
+          request.arguments().otherViews().stream()
+              .map(request::createOtherRead)
+              .map(
+                  other ->
+                      new QueuedRead(
+                          other, reply, minProofNanos, deadlineNanos, clockCheck, position))
+              .toList();
+    }
+    return otherReads;
   }
 
   boolean isSatisfiedBy(Watermark watermark) {

@@ -18,6 +18,8 @@ import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.ReadArguments;
 import io.freshpipe.protocol.message.Request.Read;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,32 @@ final class ReadChecker {
 
   /** Returns {@link Rows} if every check passes. */
   ReadOutcome checkRead(QueuedRead read, long nowNanos) {
+    ReadOutcome outcome = checkView(read, nowNanos);
+    return outcome instanceof Rows rows && !read.request.arguments().otherViews().isEmpty()
+        ? checkOtherViews(read, rows, nowNanos)
+        : outcome;
+  }
+
+  /** If any view differs from the first, the client reads each by itself and gets its own cause. */
+  private ReadOutcome checkOtherViews(QueuedRead read, Rows first, long nowNanos) {
+    ViewDefinition firstView = first.plan().getView().definition();
+    if (EventArguments.needsArguments(firstView)) {
+      return first;
+    }
+    List<Rows> otherViews = new ArrayList<>();
+    for (QueuedRead other : read.getOtherReads()) {
+      if (!(checkView(other, nowNanos) instanceof Rows rows)
+          || !rows.watermark().equals(first.watermark())
+          || rows.plan().getView().definition().entityId() != firstView.entityId()
+          || EventArguments.needsArguments(rows.plan().getView().definition())) {
+        return first;
+      }
+      otherViews.add(rows);
+    }
+    return new Rows(first.plan(), first.arguments(), first.groups(), first.watermark(), otherViews);
+  }
+
+  private ReadOutcome checkView(QueuedRead read, long nowNanos) {
     Read request = read.request;
     ReadPlan plan = context.getComposers().findReadPlan(request.view(), request.version());
     if (plan == null || plan.getView().state() != ViewState.READY) {

@@ -3,25 +3,28 @@ package io.freshpipe.core.node;
 import static io.freshpipe.core.node.ReadOutcome.WAIT;
 
 import io.freshpipe.core.expression.RowKeys;
-import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.node.ReadOutcome.Answer;
 import io.freshpipe.core.node.ReadOutcome.Refusal;
 import io.freshpipe.core.node.ReadOutcome.Rows;
 import io.freshpipe.core.rowstore.RowStore;
-import io.freshpipe.core.serving.ErasedValueMasker;
-import io.freshpipe.core.serving.EvaluatedRow;
 import io.freshpipe.core.serving.ReadPlan;
 import io.freshpipe.core.serving.ReadSource;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.ReadArguments;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.WireCodec;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the features and the staleness bound of a read that {@link ReadChecker} has passed. */
@@ -59,7 +62,6 @@ final class ReadEvaluator {
     ViewDefinition view = rows.plan().getView().definition();
     Watermark watermark = rows.watermark();
     byte[] key = RowKeys.encode(read.request.key(), rows.arguments().group());
-    AnswerComposer composer = rows.plan().findComposer();
     boolean isPrepared = true;
     long evaluatedAt =
         read.position != null
@@ -67,7 +69,7 @@ final class ReadEvaluator {
             : Math.max(
                 context.getClusterClock().getTimeMillis(),
                 stages.index().getMark().getLogAppendTime());
-    for (RowStore group : rows.groups()) {
+    for (RowStore group : listGroups(rows)) {
       isPrepared &= group.prepareRow(key, watermark.offset(), onLoaded);
       evaluatedAt = Math.max(evaluatedAt, group.getEvictionTime());
     }
@@ -77,7 +79,7 @@ final class ReadEvaluator {
           "the log's time %s is ahead of cluster time, so windows would lack events; most wall clocks are or were wrong"
               .formatted(Instant.ofEpochMilli(evaluatedAt)));
     }
-    if (composer == null || !isPrepared) {
+    if (!isCompiled(rows) || !isPrepared) {
       return nowNanos - read.deadlineNanos < ROW_LOAD_TIMEOUT_NANOS
           ? WAIT
           : new Refusal(
@@ -92,7 +94,7 @@ final class ReadEvaluator {
       context.getSuspensionBound().requestFrames();
       return WAIT;
     }
-    return evaluateWithinBudget(read, rows, composer, key, evaluatedAt, nowNanos);
+    return evaluateWithinBudget(read, rows, key, evaluatedAt, nowNanos);
   }
 
   /** Returns the oldest of the sources that the read's features depend on, or null if none does. */
@@ -102,19 +104,26 @@ final class ReadEvaluator {
         .getSourceWatermarks()
         .findOldestSource(
             plan.getView().definition().entityId(),
-            streamId -> plan.readsStream(read.request.arguments(), streamId),
+            streamId ->
+                plan.readsStream(read.request.arguments(), streamId)
+                    || isReadByOtherView(read, streamId),
             context.getCatalog(),
             stages.partition(),
             proofNanos);
   }
 
+  private boolean isReadByOtherView(QueuedRead read, int streamId) {
+    for (String name : read.request.arguments().otherViews()) {
+      ReadPlan plan = context.getComposers().findReadPlan(name, Catalog.ACTIVE_VERSION);
+      if (plan != null && plan.readsStream(ReadArguments.NONE, streamId)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private ReadOutcome evaluateWithinBudget(
-      QueuedRead read,
-      Rows rows,
-      AnswerComposer composer,
-      byte[] key,
-      long evaluatedAt,
-      long nowNanos) {
+      QueuedRead read, Rows rows, byte[] key, long evaluatedAt, long nowNanos) {
     ViewDefinition view = rows.plan().getView().definition();
     LargeAnswerBudget budget = context.getLargeAnswerBudget();
     boolean hasPermit = budget.hasPermit(nowNanos);
@@ -130,21 +139,20 @@ final class ReadEvaluator {
     }
     int maxBytes = hasPermit ? WireCodec.MAX_FEATURE_BYTES : LargeAnswerBudget.SMALL_ANSWER_BYTES;
     evaluation.startTimer();
-    ByteWriter groupFeatures = context.takeScratchBuffer();
-    if (!tryWriteGroups(read, rows, composer, key, evaluatedAt, maxBytes, groupFeatures)) {
+    AnswerBuilder builder = context.getAnswerBuilder();
+    AnswerBuilder.Target target =
+        new AnswerBuilder.Target(read.request.key(), key, evaluatedAt, maxBytes);
+    if (!read.request.arguments().otherViews().isEmpty()) {
+      builder.writeViews(listViews(rows), target, context.getPartitionCount());
+    } else if (!builder.tryWriteView(rows, target)) {
       evaluation.chargeCost(0);
       return new Refusal(
           ErrorCode.ROW_TOO_LARGE,
           "the key's row in view %s has exceeded the limit of %d bytes; apply a coarser resolution or shorter values with --rebuild, or raise the nodes' heap size"
               .formatted(view.name(), context.getRowStores().getMemory().getMaxRowBytes()));
     }
-    ByteWriter features = groupFeatures;
-    if (features.getSize() <= maxBytes && !composer.isAnswerOfOneGroup()) {
-      features =
-          new ByteWriter(groupFeatures.getSize() + (1 + Double.BYTES) * view.derived().size());
-      composer.writeAnswer(groupFeatures, evaluatedAt, maxBytes, features);
-    }
-    int writtenBytes = Math.max(features.getSize(), groupFeatures.getSize());
+    ByteWriter features = builder.getFeatures();
+    int writtenBytes = builder.getWrittenBytes();
     boolean isLarge = writtenBytes > LargeAnswerBudget.SMALL_ANSWER_BYTES;
     evaluation.chargeCost(isLarge && hasPermit ? writtenBytes : 0);
     if (isLarge && !hasPermit) {
@@ -162,55 +170,35 @@ final class ReadEvaluator {
 
   private static long estimateRowBytes(Rows rows, byte[] key) {
     long byteCount = 0;
-    for (RowStore group : rows.groups()) {
+    for (RowStore group : listGroups(rows)) {
       byteCount += group.estimateRowBytes(key, rows.watermark().offset());
     }
     return byteCount;
   }
 
-  /** Writes the features of each group, up to {@code maxBytes}. Fails if a row is oversized. */
-  private static boolean tryWriteGroups(
-      QueuedRead read,
-      Rows rows,
-      AnswerComposer composer,
-      byte[] key,
-      long evaluatedAt,
-      int maxBytes,
-      ByteWriter groupFeatures) {
-    ReadPlan plan = rows.plan();
-    RowStore[] groups = rows.groups();
-    long offset = rows.watermark().offset();
-    composer.beginAnswer(rows.arguments());
-    for (int i = 0; i < groups.length; i++) {
-      int groupStart = groupFeatures.getSize();
-      if (!groups[i].writeFeatures(
-          key,
-          offset,
-          evaluatedAt,
-          composer.getUsedFeatures(i).and(_ -> groupFeatures.getSize() <= maxBytes),
-          groupFeatures)) {
-        return false;
-      }
-      // Beyond maxBytes, the features are cut off and cannot be parsed.
-      if (groupFeatures.getSize() <= maxBytes) {
-        plan.markUnkeyedFeatures(
-            read.request.key(), rows.arguments().group(), groups, i, groupFeatures, groupStart);
-      }
-      ErasedValueMasker masker = plan.findMasker(i);
-      if (masker != null && groupFeatures.getSize() <= maxBytes) {
-        masker.maskFeatures(
-            new EvaluatedRow(groups[i], key, offset, evaluatedAt), groupFeatures, groupStart);
-      }
-      if (plan.mayLackExpiredValues() && groupFeatures.getSize() <= maxBytes) {
-        plan.markExpiredValues(
-            i,
-            composer.getUsedFeatures(i),
-            index -> new EvaluatedRow(groups[index], key, offset, evaluatedAt),
-            groupFeatures,
-            groupStart);
-      }
+  /** Returns the rows of a read with other views, in order; or none if they need separate reads. */
+  private static List<Rows> listViews(Rows rows) {
+    return rows.otherViews().isEmpty()
+        ? List.of()
+        : Stream.concat(Stream.of(rows), rows.otherViews().stream()).toList();
+  }
+
+  /** Returns the groups of all views, each once. */
+  private static RowStore[] listGroups(Rows rows) {
+    if (rows.otherViews().isEmpty()) {
+      return rows.groups();
     }
-    return true;
+    Set<RowStore> groups = new LinkedHashSet<>();
+    listViews(rows).forEach(view -> Collections.addAll(groups, view.groups()));
+    return groups.toArray(RowStore[]::new);
+  }
+
+  private static boolean isCompiled(Rows rows) {
+    boolean isCompiled = rows.plan().findComposer() != null;
+    for (int i = 0; i < rows.otherViews().size(); i++) {
+      isCompiled &= isCompiled(rows.otherViews().get(i));
+    }
+    return isCompiled;
   }
 
   private static ReadOutcome waitForBudget(QueuedRead read, long nowNanos) {

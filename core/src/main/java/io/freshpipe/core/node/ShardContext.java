@@ -82,7 +82,7 @@ final class ShardContext implements PartitionHost, ServingHost {
   private final IngestStatistics ingestStatistics = new IngestStatistics();
   private final PeerMetadataVersions peerVersions = new PeerMetadataVersions();
   private final RowStoreManager rowStores;
-  private final ByteWriter scratchBuffer = new ByteWriter();
+  private final AnswerBuilder answerBuilder = new AnswerBuilder();
   private final LargeAnswerBudget largeAnswerBudget;
   private final ReadAdmission readAdmission = new ReadAdmission();
   private final ProjectionWorkers projectionWorkers;
@@ -428,10 +428,8 @@ final class ShardContext implements PartitionHost, ServingHost {
     return largeAnswerBudget;
   }
 
-  /** Returns an empty buffer that is valid until the next call. */
-  ByteWriter takeScratchBuffer() {
-    scratchBuffer.truncate(0);
-    return scratchBuffer;
+  AnswerBuilder getAnswerBuilder() {
+    return answerBuilder;
   }
 
   void recordConfirmationRound() {

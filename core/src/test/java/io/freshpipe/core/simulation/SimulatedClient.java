@@ -29,6 +29,7 @@ final class SimulatedClient implements ClientTransport {
   private final RoutingCore core;
   private final Map<Long, SimulatedProcess> connections = new HashMap<>();
   private IntFunction<SimulatedClient> forwarders;
+  private long sentBytes;
   private long routingBytes;
   private long scanPageBytes;
   private Executor thread = Runnable::run;
@@ -121,6 +122,7 @@ final class SimulatedClient implements ClientTransport {
 
   @Override
   public void send(long connectionId, byte[] payload) {
+    sentBytes += payload.length;
     SimulatedProcess process = connections.get(connectionId);
     int nodeId = process.getNodeId();
     transmit(
@@ -154,6 +156,10 @@ final class SimulatedClient implements ClientTransport {
           requests.removeIf(request -> tryForwardWrite(process, request, reply));
           process.submitRequests(requests, reply);
         });
+  }
+
+  long getSentBytes() {
+    return sentBytes;
   }
 
   long getRoutingBytes() {

@@ -210,8 +210,18 @@ final class Workload {
     return CARD_COUNT;
   }
 
-  /** Returns the reads of one decision, whose keys differ. */
+  /** Returns the reads of one decision: of different keys, or of one card's probed views. */
   private List<KeyRead> pickDecision() {
+    if (!probedCardViews.isEmpty() && random.nextBoolean()) {
+      String card = "c-" + random.nextInt(CARD_COUNT);
+      return probedCardViews.stream()
+          .filter(
+              view ->
+                  operator.listVersions(view).stream()
+                      .anyMatch(entry -> entry.active() && entry.state() == ViewState.READY))
+          .map(view -> new KeyRead(view, card))
+          .toList();
+    }
     Map<String, KeyRead> readsByKey = new LinkedHashMap<>();
     for (int count = random.nextInt(4) == 0 ? 3 : 1; count > 0; count--) {
       KeyRead read = pickVersion(cluster.pickOne(listAllReads()));

@@ -19,9 +19,14 @@ import org.jspecify.annotations.Nullable;
  * @param request the view's request fields by name; a missing one is null
  * @param features the names of the selected features, or empty for all. The answer has a null in
  *     place of each other feature.
+ * @param otherViews further views whose active versions are read for the same key, without
+ *     arguments, into {@link ViewAnswers}. {@link #writeTo} omits them.
  */
 public record ReadArguments(
-    List<Object> group, Map<String, @Nullable Object> request, List<String> features) {
+    List<Object> group,
+    Map<String, @Nullable Object> request,
+    List<String> features,
+    List<String> otherViews) {
   public static final ReadArguments NONE =
       new ReadArguments(List.of(), Collections.emptyMap(), List.of());
 
@@ -33,6 +38,20 @@ public record ReadArguments(
 
   /** A request field's value that breaks the input rules. It exists only within a node. */
   public record InvalidValue(String reason) {}
+
+  public ReadArguments(
+      List<Object> group, Map<String, @Nullable Object> request, List<String> features) {
+    this(group, request, features, List.of());
+  }
+
+  public ReadArguments withOtherViews(List<String> names) {
+    return new ReadArguments(group, request, features, names);
+  }
+
+  /** Adds the names that {@link ByteWriter#writeList} wrote as {@link #otherViews}. */
+  ReadArguments readOtherViews(ByteReader input) {
+    return withOtherViews(readNames(input));
+  }
 
   public void writeTo(ByteWriter output) {
     writeGroup(group, output);
@@ -53,12 +72,8 @@ public record ReadArguments(
     for (int i = 0; i < fieldCount; i++) {
       request.put(input.readString(), ScalarValues.readValue(input.readByte(), input));
     }
-    int featureCount = readCount(input);
-    List<String> features = featureCount == 0 ? NONE.features : new ArrayList<>();
-    for (int i = 0; i < featureCount; i++) {
-      features.add(input.readString());
-    }
-    return group.size() + fieldCount + featureCount == 0
+    List<String> features = readNames(input);
+    return group.size() + fieldCount + features.size() == 0
         ? NONE
         : new ReadArguments(group, request, features);
   }
@@ -78,6 +93,15 @@ public record ReadArguments(
       group.add(part);
     }
     return group;
+  }
+
+  private static List<String> readNames(ByteReader input) {
+    int count = readCount(input);
+    List<String> names = count == 0 ? NONE.features : new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      names.add(input.readString());
+    }
+    return names;
   }
 
   private static int readCount(ByteReader input) {

@@ -1,5 +1,6 @@
 package io.freshpipe.protocol.message;
 
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordOrigin;
 import io.freshpipe.protocol.rejected.RejectedQuery;
@@ -228,6 +229,23 @@ public sealed interface Request {
 
     public Read withArguments(ReadArguments newArguments) {
       return createCopy(minOffset, latest, newArguments, event, timeoutMillis);
+    }
+
+    /** Returns the read of one of the {@link ReadArguments#otherViews}. */
+    public Read createOtherRead(String otherView) {
+      return new Read(
+          requestId,
+          partition,
+          otherView,
+          Catalog.ACTIVE_VERSION,
+          key,
+          minOffset,
+          latest,
+          waitMillis,
+          ReadArguments.NONE,
+          event,
+          rank,
+          timeoutMillis);
     }
 
     private Read createCopy(

@@ -82,9 +82,6 @@ public final class WireCodec {
   private static final int WRITE_SEND_TIMES_TAG = 10;
   private static final int WRITE_URGENT_TAG = 11;
   private static final int WRITE_ACTIVE_VERSIONS_TAG = 12;
-  private static final int READ_EVENT_TAG = 4;
-  private static final int READ_RANK_TAG = 5;
-  private static final int READ_TIMEOUT_TAG = 6;
   private static final int CONTEXT_GROUP_TAG = 3;
   private static final int CONTEXT_LOAD_TAG = 4;
   private static final int CONTEXT_COLD_RANKS_TAG = 5;
@@ -107,25 +104,7 @@ public final class WireCodec {
   private static void writeRequestBody(Request request, ByteWriter writer) {
     if (request instanceof Request.Read read) {
       writeHeader(READ, read.requestId(), writer);
-      read.arguments().writeTo(writer);
-      writer.writeVarLong(read.partition());
-      writer.writeString(read.view());
-      writer.writeVarLong(read.version());
-      writer.writeBytes(read.key());
-      writer.writeVarLong(read.minOffset());
-      writer.writeBoolean(read.latest());
-      writer.writeVarLong(read.waitMillis());
-
-      ReadEvent event = read.event();
-      if (event != null) {
-        writer.writeField(READ_EVENT_TAG, () -> event.writeTo(writer));
-      }
-      if (read.rank() != 0) {
-        writer.writeField(READ_RANK_TAG, () -> writer.writeVarLong(read.rank()));
-      }
-      if (read.timeoutMillis() != Request.Read.NO_TIMEOUT) {
-        writer.writeField(READ_TIMEOUT_TAG, () -> writer.writeVarLong(read.timeoutMillis()));
-      }
+      ReadCodec.writeRead(read, writer);
     } else if (request instanceof Request.ReadClock) {
       writeHeader(READ_CLOCK, request.requestId(), writer);
     } else if (request instanceof Request.CheckOffsets check) {
@@ -255,22 +234,7 @@ public final class WireCodec {
     int type = reader.readByte();
     long requestId = reader.readVarLong();
     return switch (type) {
-      case READ -> {
-        ReadArguments arguments = ReadArguments.readFrom(reader);
-        yield new Request.Read(
-            requestId,
-            reader.readVarInt(),
-            reader.readString(),
-            reader.readVarInt(),
-            reader.readBytes(),
-            reader.readVarLong(),
-            reader.readBoolean(),
-            reader.readVarInt(),
-            arguments,
-            reader.seekField(READ_EVENT_TAG) ? ReadEvent.readFrom(reader) : null,
-            reader.seekField(READ_RANK_TAG) ? reader.readVarInt() : 0,
-            reader.seekField(READ_TIMEOUT_TAG) ? reader.readVarInt() : Request.Read.NO_TIMEOUT);
-      }
+      case READ -> ReadCodec.readRead(requestId, reader);
       case READ_CLOCK -> new Request.ReadClock(requestId);
       case CHECK_OFFSETS ->
           new Request.CheckOffsets(

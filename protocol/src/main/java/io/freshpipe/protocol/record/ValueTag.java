@@ -3,7 +3,7 @@ package io.freshpipe.protocol.record;
 /**
  * The tags of self-describing values, in records and in answers. A tag takes one byte. {@code LONG}
  * is followed by a zigzag varint, {@code DOUBLE} by 8 bytes, and {@code STRING} by a length and
- * UTF-8 bytes. The last four occur only in answers.
+ * UTF-8 bytes. The last five occur only in answers.
  */
 public final class ValueTag {
   public static final int NULL = 0;
@@ -27,6 +27,9 @@ public final class ValueTag {
    * their indexes in the answer.
    */
   public static final int INCOMPLETE_FEATURES = 9;
+
+  /** Precedes the features of several views, in place of the first value. */
+  public static final int VIEW_ANSWERS = 10;
 
   private ValueTag() {}
 }

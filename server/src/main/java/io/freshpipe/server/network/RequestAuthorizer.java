@@ -15,6 +15,7 @@ import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.server.security.Principal;
 import io.freshpipe.server.security.RequestRate;
 import io.freshpipe.server.security.Role;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -133,6 +134,10 @@ final class RequestAuthorizer {
   /** A retry's read takes request fields from the stored copy of its event. */
   private @Nullable Refusal findReadRefusal(Principal sender, Request.Read read) {
     Refusal refusal = toRefusal(sender.findNameRefusal(read.view()));
+    List<String> otherViews = read.arguments().otherViews();
+    for (int index = 0; refusal == null && index < otherViews.size(); index++) {
+      refusal = toRefusal(sender.findNameRefusal(otherViews.get(index)));
+    }
     ReadEvent event = read.event();
     return refusal != null || event == null
         ? refusal

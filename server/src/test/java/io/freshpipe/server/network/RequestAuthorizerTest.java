@@ -41,6 +41,21 @@ class RequestAuthorizerTest {
     assertThat(countAdmitted(createPrincipal(Role.READ), POSITION)).isLessThan(ATTEMPT_COUNT / 2);
   }
 
+  @Test
+  void tokenNeedsEveryViewOfASharedRead() {
+    Principal scorer =
+        new Principal("scorer", Set.of(Role.READ), new NamePatterns(List.of("cards*")), null, null);
+
+    assertThat(authorizer.authorizeRequest(scorer, addOtherViews("cards_2"))).isNull();
+    assertThat(authorizer.authorizeRequest(scorer, addOtherViews("cards_2", "devices")))
+        .asString()
+        .contains("devices");
+  }
+
+  private static Request addOtherViews(String... names) {
+    return READ.withArguments(READ.arguments().withOtherViews(List.of(names)));
+  }
+
   private static Principal createPrincipal(Role... roles) {
     return new Principal(
         "scorer", Set.of(roles), NamePatterns.ALL, null, new RequestRate(10, System.nanoTime()));
