@@ -30,7 +30,11 @@ At Kestrel Pay's rates, 35 days of a partition are about 627 segments of 362,000
 | One page of a Bloom filter of keys | 2 to 7 |
 
 On three nodes that shared 3 CPUs, with 1.2 million payments over 35 days and 94 segment files in all, the Python client's chargeback of a 35-day-old payment was acknowledged in a median of 17 to 23 ms.
-The slowest of 100 took 190 ms in the first round, and 23 ms in the third. A call with 10,000 chargebacks took 3.4 to 4 s. A full-size history on a cold disk has not been measured.
+The slowest of 100 took 190 ms in the first round, and 23 ms in the third. A call with 10,000 chargebacks took 3.4 to 4 s.
+
+Filter pages are read with `O_DIRECT`, so every search is cold, and one read follows another. Up to four tasks now share a search's segments, which is the number of workers for live reads.
+With about 1,000 segments in one partition, on three shared CPUs, a chargeback of the oldest payment went from a median of 253 to 314 ms to one of 58 to 83 ms, over three rounds of 60.
+`POSIX_FADV_WILLNEED` would be faster still (12 ms against 95 for 627 files), but it fills the page cache, which history otherwise avoids.
 
 The filter for duplicates hashes the event's second, which a chargeback lacks. So a section whose keys are its event ids also adds each key alone, for 3.6% more bytes in that section.
 A new summary field would have needed a feature level, since 0.4.0 refuses unknown ones. Marker entries in each page need none: a segment without them is searched by its index. Stubs keep their filters, so a miss needs no request to the object store.

@@ -29,10 +29,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a {@link ScanQuery.Kind#REFERENCES} query from one replica. It reads the log's tail and
- * then the segments, newest first, and keeps no file open between two slices.
+ * then the segments, newest first, and keeps no file open between two slices. Each segment takes a read from the disk, so several tasks may run its slices at once.
  */
 final class ReferenceSearch {
   private static final int TARGET_RESULT_BYTES = 512 << 10;
+  private static final int MAX_TASK_COUNT = 4;
+  private static final int MIN_SEGMENTS_PER_TASK = 4;
 
   private final ReplicaSnapshot snapshot;
   private final StreamSchema stream;
@@ -44,10 +46,13 @@ final class ReferenceSearch {
   private final NavigableMap<byte[], Match> matchesByKey = new TreeMap<>(Arrays::compareUnsigned);
   private final Iterator<SegmentRange> ranges;
   private boolean hasReadTail;
+  private int runningReadCount;
 
   /** The newest event so far, and a record with its copied values. Offset 0 stands for none. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
   private record Match(long eventTime, long offset, byte[] record) {}
+
+  private record SegmentRead(SegmentRange range, NavigableSet<byte[]> keys) {}
 
   /** The lag of a stream's sources for one of its keys. */
   interface SourceLag {
@@ -85,17 +90,53 @@ final class ReferenceSearch {
     ranges = snapshot.ranges().reversed().iterator();
   }
 
-  /** Reads the tail or one segment, and returns the page after the last. */
+  int computeTaskCount() {
+    return Math.clamp(snapshot.ranges().size() / MIN_SEGMENTS_PER_TASK, 1, MAX_TASK_COUNT);
+  }
+
+  /**
+   * Reads one segment, and returns a page if none is left. That page is empty, and not the last, while
+   * another task still reads.
+   */
   PartitionScan.@Nullable Page runSlice() throws IOException {
+    SegmentRead read = startRead();
+    if (read == null) {
+      return createPage();
+    }
+    readSegment(read.range(), read.keys());
+    synchronized (this) {
+      runningReadCount--;
+    }
+    return null;
+  }
+
+  /** Skips the segments that have no newer event for any key, and returns null after the last. */
+  private synchronized @Nullable SegmentRead startRead() {
     if (!hasReadTail) {
       hasReadTail = true;
       readTail();
-      return null;
     }
     while (ranges.hasNext()) {
-      if (tryReadSegment(ranges.next())) {
-        return null;
+      SegmentRange range = ranges.next();
+      long maxTime = range.getMaxEventTime(stream.id(), reference.entityId());
+      NavigableSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+      matchesByKey.forEach(
+          (key, match) -> {
+            if (maxTime > match.eventTime()) {
+              keys.add(key);
+            }
+          });
+      if (!keys.isEmpty() && maxTime >= minEventTime && range.getRecordCount(stream.id(), reference.entityId()) > 0) {
+        runningReadCount++;
+        return new SegmentRead(range, keys);
       }
+    }
+    return null;
+  }
+
+  private synchronized PartitionScan.Page createPage() {
+    if (runningReadCount > 0) {
+      return new PartitionScan.Page(new byte[0], new byte[0], false);
     }
     ByteWriter rows = new ByteWriter();
     for (Match match : matchesByKey.values()) {
@@ -124,25 +165,9 @@ final class ReferenceSearch {
     }
   }
 
-  /** Returns false without I/O if the segment has no newer event for any key. */
-  private boolean tryReadSegment(SegmentRange range) throws IOException {
-    long maxTime = range.getMaxEventTime(stream.id(), reference.entityId());
-    NavigableSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
-    matchesByKey.forEach(
-        (key, match) -> {
-          if (maxTime > match.eventTime()) {
-            keys.add(key);
-          }
-        });
-    if (keys.isEmpty()
-        || maxTime < minEventTime
-        || range.getRecordCount(stream.id(), reference.entityId()) == 0) {
-      return false;
-    }
+  private void readSegment(SegmentRange range, NavigableSet<byte[]> keys) throws IOException {
     NavigableSet<byte[]> storedKeys = range.findStoredKeys(stream.id(), reference.entityId(), keys);
-    if (storedKeys.isEmpty()) {
-      return true;
-    }
+    if (storedKeys.isEmpty()) { return; }
     try (SegmentScanner record =
         range.openScanner(stream.id(), reference.entityId(), fieldIndexes, minEventTime)) {
       record.readEventIds();
@@ -156,13 +181,9 @@ final class ReferenceSearch {
             ByteBuffer.wrap(
                 record.getEventIdArray(), record.getEventIdStart(), record.getEventIdLength()),
             record,
-            record.getOffset());
-      }
-    }
-    return true;
-  }
+            record.getOffset()); } } }
 
-  private void addRecord(byte[] key, ByteBuffer eventId, FieldValues stored, long offset) {
+  private synchronized void addRecord(byte[] key, ByteBuffer eventId, FieldValues stored, long offset) {
     Match match = matchesByKey.get(key);
     long time = stored.getTimeMillis();
     if (match == null

@@ -1,5 +1,6 @@
 package io.freshpipe.core.scan;
 
+import java.util.ArrayList;
 import io.freshpipe.core.freshness.SourceInstant;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.history.HistorySnapshot;
@@ -261,7 +262,7 @@ public final class ScanService {
     private long lastSlackNanos = openNanos;
     private boolean hasEnded;
     private @Nullable PageTask task;
-    private TaskExecutor.Handle handle = () -> {};
+    private final List<TaskExecutor.Handle> handles = new ArrayList<>(1);
     private PartitionScan.@Nullable Page page;
     private @Nullable Exception failure;
 
@@ -338,7 +339,7 @@ public final class ScanService {
     }
 
     void close() {
-      handle.cancel();
+      handles.forEach(TaskExecutor.Handle::cancel);
       heap.addBytes(-computeScanBytes(request));
       if (task != null) {
         task.reservation.close();
@@ -375,18 +376,23 @@ public final class ScanService {
       if (failure != null) {
         return;
       }
-      handle =
-          host.getScheduler()
-              .submitTask(
-                  selectWorkClass(pageTask),
-                  JOB_ID,
-                  pageTask,
-                  result -> page = result,
-                  cause -> failure = cause);
+      handles.clear();
+      WorkClass workClass = selectWorkClass(pageTask);
+      int taskCount = pageTask.search == null ? 1 : pageTask.search.computeTaskCount();
+      while (handles.size() < taskCount) {
+        handles.add(host.getScheduler().submitTask(workClass, JOB_ID, pageTask, this::acceptPage, cause -> failure = cause));
+      }
+    }
+
+    /** Of a search's tasks, only the one that ends last has its page. */
+    private void acceptPage(PartitionScan.Page result) {
+      if (!isSearch || result.isLast()) {
+        page = result;
+      }
     }
   }
 
-  /** Is submitted once for each page. */
+  /** Is submitted once for each page, or for each task of a search. */
   static final class PageTask implements SlicedTask<PartitionScan.Page> {
     private final Request.Scan request;
     private final ReplicaSnapshot snapshot;
