@@ -1,5 +1,6 @@
 package io.freshpipe.cli.deploy;
 
+import io.freshpipe.client.WriteOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -141,6 +142,18 @@ class TokenLimitsTest {
       assertThat(readKey(client, "cards", "java").cause()).isEqualTo(ReadCause.FORBIDDEN);
     }
     assertThat(readCount("cards", "java")).isEqualTo(0L);
+  }
+
+  @Test
+  void forbiddenEventFailsNoPermittedEventOfItsBatch() throws Exception {
+    try (FreshpipeClient client = team.connectClient()) {
+      List<WriteResult> results =
+          client.writeBlocking(
+              Stream.of("fraud_events", "payments", "fraud_events").map(stream -> client.encode(stream, createEvent("mixed"))).toList(),
+              WriteOptions.DEFAULT);
+
+      assertThat(results).map(WriteResult::status).containsExactly(WriteStatus.ACCEPTED, WriteStatus.REJECTED, WriteStatus.ACCEPTED);
+    }
   }
 
   @Test
