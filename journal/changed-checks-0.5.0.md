@@ -72,7 +72,7 @@ The only removed one, `session-read-flushes`, went with its code; its successor 
 | `DecisionLatencyTest` | The limits rose from 22 and 30 ms to 25 and 33 when replies began to share frames. The median is 23.1 ms and p99 30.1. It still detects two syncs in turn (`decision-syncs-overlap`). |
 | The bench's oracle | It skips a feature that reads a lookup while the answer marks it incomplete, so it cannot detect a false mark. Only `lookups.yaml` has such features. `incomplete_answer_count` now counts the marked answers. |
 | The `decision-overload` drill | It is new. Its generator grew from four clients to six, with more CPUs and heap, after [goodput of 0.65 and 0.79](client-overload.md#on-real-nodes). Its limits are unchanged. |
-| `far-clock-is-not-awaited` | This new mutation was removed although its rule remains in `ClockReadings.isPending`. It survives `RegionsTest`, so that rule for latency needs a test. |
+| `far-clock-is-not-awaited` | This new mutation survived `RegionsTest`. Its rule [gained nothing](regions.md#a-rule-without-a-gain), and was removed too. |
 
 ### As strict
 

@@ -17,6 +17,11 @@ A lost region meant a manual restore. A review stretched 0.4.0 over round trips 
 
 A single machine in the far region cannot answer locally. Its client may share that machine, and a suspension would stop both clocks.
 
+### A rule without a gain
+
+An answer never waited for a clock that was farther than any node which its read had asked. No test failed without that rule, so 36 simulated cases compared far reads with and without it: four staleness limits, three rates and three lags, each beside decisions with `write`.
+The medians were equal in 35. The rule decided almost only a new client's first reads, and some of those took 81 to 88 ms with it, and 70 without. It was removed.
+
 ## Repairs
 
 A repair must cross the link, and admission guarantees it 8 MB/s on each node; a copy that a replica needs to serve has no limit. `TransferWindow` sizes each read from another zone by its delay above the shortest.

@@ -1,6 +1,5 @@
 package io.freshpipe.cli.deploy;
 
-import io.freshpipe.client.WriteOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -17,6 +16,7 @@ import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
+import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import java.io.IOException;
@@ -149,10 +149,14 @@ class TokenLimitsTest {
     try (FreshpipeClient client = team.connectClient()) {
       List<WriteResult> results =
           client.writeBlocking(
-              Stream.of("fraud_events", "payments", "fraud_events").map(stream -> client.encode(stream, createEvent("mixed"))).toList(),
+              Stream.of("fraud_events", "payments", "fraud_events")
+                  .map(stream -> client.encode(stream, createEvent("mixed")))
+                  .toList(),
               WriteOptions.DEFAULT);
 
-      assertThat(results).map(WriteResult::status).containsExactly(WriteStatus.ACCEPTED, WriteStatus.REJECTED, WriteStatus.ACCEPTED);
+      assertThat(results)
+          .map(WriteResult::status)
+          .containsExactly(WriteStatus.ACCEPTED, WriteStatus.REJECTED, WriteStatus.ACCEPTED);
     }
   }
 

@@ -43,8 +43,6 @@ final class ClockReadings {
   private long sentAt;
   private int firstNewIndex;
   private int unansweredReadCount;
-  // The distance of the farthest node that was asked. No answer waits for a farther one.
-  private long maxDistanceNanos;
 
   ClockReadings(CoreContext context, long now, long hedgeDelayNanos, long maxBoundNanos) {
     this.hedgeDelayNanos = hedgeDelayNanos;
@@ -93,7 +91,7 @@ final class ClockReadings {
   }
 
   private void shareClock(RemoteClock clock) {
-    maxDistanceNanos = Math.max(maxDistanceNanos, getDistanceNanos(clock));
+
     if (sharedClocks.size() < MAX_SHARED_CLOCKS && !sharedClocks.contains(clock)) {
       sharedClocks.add(clock);
     }
@@ -328,12 +326,7 @@ final class ClockReadings {
   private boolean isPending(RemoteClock clock) {
     return clock.getRequestedAt() >= startedAt
         && !clock.hasReadingSince(startedAt)
-        && isResponsive(clock.nodeId)
-        && getDistanceNanos(clock) <= maxDistanceNanos;
-  }
-
-  private long getDistanceNanos(RemoteClock clock) {
-    return clocks.getDistances().getDistanceNanos(clock.nodeId);
+        && isResponsive(clock.nodeId);
   }
 
   private long estimateProofAt(RemoteClock node) {

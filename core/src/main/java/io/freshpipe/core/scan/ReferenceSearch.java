@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a {@link ScanQuery.Kind#REFERENCES} query from one replica. It reads the log's tail and
- * then the segments, newest first, and keeps no file open between two slices. Each segment takes a read from the disk, so several tasks may run its slices at once.
+ * then the segments, newest first, and keeps no file open between two slices. Each segment takes a
+ * read from the disk, so several tasks may run its slices at once.
  */
 final class ReferenceSearch {
   private static final int TARGET_RESULT_BYTES = 512 << 10;
@@ -95,8 +96,8 @@ final class ReferenceSearch {
   }
 
   /**
-   * Reads one segment, and returns a page if none is left. That page is empty, and not the last, while
-   * another task still reads.
+   * Reads one segment, and returns a page if none is left. That page is empty, and not the last,
+   * while another task still reads.
    */
   PartitionScan.@Nullable Page runSlice() throws IOException {
     SegmentRead read = startRead();
@@ -126,7 +127,9 @@ final class ReferenceSearch {
               keys.add(key);
             }
           });
-      if (!keys.isEmpty() && maxTime >= minEventTime && range.getRecordCount(stream.id(), reference.entityId()) > 0) {
+      if (!keys.isEmpty()
+          && maxTime >= minEventTime
+          && range.getRecordCount(stream.id(), reference.entityId()) > 0) {
         runningReadCount++;
         return new SegmentRead(range, keys);
       }
@@ -167,7 +170,9 @@ final class ReferenceSearch {
 
   private void readSegment(SegmentRange range, NavigableSet<byte[]> keys) throws IOException {
     NavigableSet<byte[]> storedKeys = range.findStoredKeys(stream.id(), reference.entityId(), keys);
-    if (storedKeys.isEmpty()) { return; }
+    if (storedKeys.isEmpty()) {
+      return;
+    }
     try (SegmentScanner record =
         range.openScanner(stream.id(), reference.entityId(), fieldIndexes, minEventTime)) {
       record.readEventIds();
@@ -181,9 +186,13 @@ final class ReferenceSearch {
             ByteBuffer.wrap(
                 record.getEventIdArray(), record.getEventIdStart(), record.getEventIdLength()),
             record,
-            record.getOffset()); } } }
+            record.getOffset());
+      }
+    }
+  }
 
-  private synchronized void addRecord(byte[] key, ByteBuffer eventId, FieldValues stored, long offset) {
+  private synchronized void addRecord(
+      byte[] key, ByteBuffer eventId, FieldValues stored, long offset) {
     Match match = matchesByKey.get(key);
     long time = stored.getTimeMillis();
     if (match == null

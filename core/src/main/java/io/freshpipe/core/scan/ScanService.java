@@ -1,6 +1,5 @@
 package io.freshpipe.core.scan;
 
-import java.util.ArrayList;
 import io.freshpipe.core.freshness.SourceInstant;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.history.HistorySnapshot;
@@ -24,6 +23,7 @@ import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -380,7 +380,10 @@ public final class ScanService {
       WorkClass workClass = selectWorkClass(pageTask);
       int taskCount = pageTask.search == null ? 1 : pageTask.search.computeTaskCount();
       while (handles.size() < taskCount) {
-        handles.add(host.getScheduler().submitTask(workClass, JOB_ID, pageTask, this::acceptPage, cause -> failure = cause));
+        handles.add(
+            host.getScheduler()
+                .submitTask(
+                    workClass, JOB_ID, pageTask, this::acceptPage, cause -> failure = cause));
       }
     }
 

@@ -1,25 +1,26 @@
 package io.freshpipe.core.scan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.history.OfflineHistory;
+import io.freshpipe.core.pipeline.PipelineCompiler;
+import io.freshpipe.core.runtime.MemoryFileStore;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.record.RecordWriter;
 import io.freshpipe.protocol.scan.EventSelection;
-import java.util.concurrent.FutureTask;
+import io.freshpipe.protocol.scan.ScanQuery;
+import io.freshpipe.protocol.scan.ScanRow;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import io.freshpipe.core.runtime.MemoryFileStore;
-import io.freshpipe.core.history.OfflineHistory;
-import io.freshpipe.protocol.PartitionKeys;
-import io.freshpipe.core.pipeline.PipelineCompiler;
-import io.freshpipe.protocol.record.RecordBatch;
-import io.freshpipe.protocol.record.RecordWriter;
-import io.freshpipe.protocol.scan.ScanQuery;
-import io.freshpipe.protocol.scan.ScanRow;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 class ReferenceSearchTest {
   private static final long TIME_MILLIS = 1_800_000_000_000L;
@@ -45,8 +46,20 @@ class ReferenceSearchTest {
     }
     ReferenceSearch search =
         new ReferenceSearch(
-            new ScanQuery(ScanQuery.Kind.REFERENCES, 1, List.of(), new EventSelection(CATALOG.requireStream("refunds").id(), 0, 0), List.of(new ScanQuery.Key("p"))),
-            new ReplicaSnapshot(OfflineHistory.listRanges(files, 0), List.of(), SEGMENT_COUNT, () -> {}, CATALOG, Map.of(), PartitionKeys.ALL),
+            new ScanQuery(
+                ScanQuery.Kind.REFERENCES,
+                1,
+                List.of(),
+                new EventSelection(CATALOG.requireStream("refunds").id(), 0, 0),
+                List.of(new ScanQuery.Key("p"))),
+            new ReplicaSnapshot(
+                OfflineHistory.listRanges(files, 0),
+                List.of(),
+                SEGMENT_COUNT,
+                () -> {},
+                CATALOG,
+                Map.of(),
+                PartitionKeys.ALL),
             TIME_MILLIS,
             (_, _) -> 0);
     assertThat(search.computeTaskCount()).isGreaterThan(1);
@@ -55,14 +68,17 @@ class ReferenceSearchTest {
     // The store's monitor blocks the other thread's read of the newest segment.
     synchronized (files) {
       Thread thread = Thread.ofPlatform().start(slowTask);
-      while (Stream.of(thread.getStackTrace()).noneMatch(frame -> frame.getClassName().equals(MemoryFileStore.class.getName()))) {
+      while (Stream.of(thread.getStackTrace())
+          .noneMatch(frame -> frame.getClassName().equals(MemoryFileStore.class.getName()))) {
         Thread.onSpinWait();
       }
       assertThat(runSlices(search).isLast()).isFalse();
     }
 
     assertThat(slowTask.get().isLast()).isTrue();
-    assertThat(ScanRow.decodeRows(slowTask.get().rows())).map(ScanRow::offset).containsExactly((long) SEGMENT_COUNT);
+    assertThat(ScanRow.decodeRows(slowTask.get().rows()))
+        .map(ScanRow::offset)
+        .containsExactly((long) SEGMENT_COUNT);
   }
 
   private static PartitionScan.Page runSlices(ReferenceSearch search) throws IOException {
