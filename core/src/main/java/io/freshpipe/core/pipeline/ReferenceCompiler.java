@@ -47,12 +47,15 @@ final class ReferenceCompiler {
     }
     YamlValue timeField = section.findValue("window_time_field");
     if (timeField != null) {
-      if (stream.fields().get(resolveField(stream, timeField.readText(), timeField)).type()
-          != FieldType.LONG) {
+      int timeIndex = resolveField(stream, timeField.readText(), timeField);
+      if (stream.fields().get(timeIndex).type() != FieldType.LONG) {
         throw timeField.createError("the field must be a long, in milliseconds since 1970");
       }
       result = result.withWindowTimeField(timeField.readText());
       requireUnchanged(isNew || result.equals(stream), timeField);
+      if (isNew && result.findFailureIndex(timeIndex) != Lookup.NO_FAILURE_INDEX) {
+        throw timeField.createError("the field comes from a lookup, whose failure would put the event in a wrong bucket");
+      }
     }
     requireNoUnmarkedFailure(result, section.value());
     return result;
@@ -98,10 +101,8 @@ final class ReferenceCompiler {
     Scope scope = ViewScopes.createStreamScope(result);
     for (StreamReference.Copy copy : result.reference().copies()) {
       int index = copy.fieldIndex();
-      String name = result.fields().get(index).name();
       if (copy.hasFailureField()
-          && (name.equals(result.windowTimeField())
-              || result.keys().stream().anyMatch(key -> key.fieldIndex() == index)
+          && ( result.keys().stream().anyMatch(key -> key.fieldIndex() == index)
               || result.getLookups().stream()
                   .anyMatch(
                       lookup ->
@@ -109,11 +110,8 @@ final class ReferenceCompiler {
                               .inputIndexes()
                               .contains(index)))) {
         throw value.createError(
-            "field %s is the copy of a lookup, which can fail, so it cannot be a key, the window_time_field or in a lookup's key"
-                .formatted(quoteText(name)));
-      }
-    }
-  }
+            "field %s is the copy of a lookup, which can fail, so it cannot be a key or in a lookup's key"
+                .formatted(quoteText(result.fields().get(index).name()))); } } }
 
   private static void requireUnchanged(boolean isUnchanged, YamlValue value) {
     if (!isUnchanged) {

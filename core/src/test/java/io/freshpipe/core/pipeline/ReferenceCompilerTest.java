@@ -94,9 +94,10 @@ class ReferenceCompilerTest {
       strings = {
         "keys: {card: card, country: origin}",
         "keys: {card: card}\n    window_time_field: since",
+        "keys: {card: card}\n    window_time_field: age\n    lookups: {age: {table: networks, key: id, field: since}}",
         "keys: {card: card}\n    lookups: {age: {table: networks, key: origin, field: since}}"
       })
-  void refusesAUseOfACopiedLookupThatWouldHideItsFailure(String settings) {
+  void refusesAUseOfALookupThatWouldHideItsFailure(String settings) {
     String file =
         DISPUTES
             .formatted("")
@@ -104,7 +105,7 @@ class ReferenceCompilerTest {
             .replace("is_unknown: boolean", "age: long");
 
     assertThatThrownBy(() -> PipelineCompiler.apply(CATALOG, file, 0))
-        .hasMessageContaining("is the copy of a lookup");
+        .hasMessageFindingMatch("a lookup, (which can fail|whose failure)");
   }
 
   @Test
