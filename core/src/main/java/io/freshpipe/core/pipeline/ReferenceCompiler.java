@@ -54,7 +54,8 @@ final class ReferenceCompiler {
       result = result.withWindowTimeField(timeField.readText());
       requireUnchanged(isNew || result.equals(stream), timeField);
       if (isNew && result.findFailureIndex(timeIndex) != Lookup.NO_FAILURE_INDEX) {
-        throw timeField.createError("the field comes from a lookup, whose failure would put the event in a wrong bucket");
+        throw timeField.createError(
+            "the field comes from a lookup, whose failure would put the event in a wrong bucket");
       }
     }
     requireNoUnmarkedFailure(result, section.value());
@@ -102,7 +103,7 @@ final class ReferenceCompiler {
     for (StreamReference.Copy copy : result.reference().copies()) {
       int index = copy.fieldIndex();
       if (copy.hasFailureField()
-          && ( result.keys().stream().anyMatch(key -> key.fieldIndex() == index)
+          && (result.keys().stream().anyMatch(key -> key.fieldIndex() == index)
               || result.getLookups().stream()
                   .anyMatch(
                       lookup ->
@@ -111,7 +112,10 @@ final class ReferenceCompiler {
                               .contains(index)))) {
         throw value.createError(
             "field %s is the copy of a lookup, which can fail, so it cannot be a key or in a lookup's key"
-                .formatted(quoteText(result.fields().get(index).name()))); } } }
+                .formatted(quoteText(result.fields().get(index).name())));
+      }
+    }
+  }
 
   private static void requireUnchanged(boolean isUnchanged, YamlValue value) {
     if (!isUnchanged) {

@@ -1,5 +1,6 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.client.FreshpipeException;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.server.json.Json;
 import io.freshpipe.server.network.ConnectionLimiter;
@@ -373,6 +374,10 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     if (cause instanceof ApiException refusal) {
       return refusal.toResponse();
+    }
+    if (cause instanceof FreshpipeException) {
+      // The gateway's client has no routing table, or a shutdown has closed it.
+      return ApiException.unavailable(String.valueOf(cause.getMessage())).toResponse();
     }
     LOGGER.error("An HTTP handler failed", cause);
     return ApiResponse.createError(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.freshpipe.client.FreshpipeException;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.server.http.RawConnection.Reply;
 import io.freshpipe.server.network.Sockets;
@@ -20,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
@@ -66,6 +68,15 @@ final class HttpListenerTest {
   void closeListener() {
     listener.close();
     eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  @Test
+  void requestThatMeetsAClosedClientIsUnavailable() {
+    ApiResponse response =
+        ConnectionHandler.describeHandlerFailure(
+            new CompletionException(new FreshpipeException("the client is closed")));
+
+    assertThat(response.status()).isEqualTo(HttpResponseStatus.SERVICE_UNAVAILABLE);
   }
 
   @Test
