@@ -3,6 +3,7 @@ package io.freshpipe.server;
 import io.freshpipe.core.backup.RestoreAttempt;
 import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.InitialMetadata;
 import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.control.Placement;
@@ -111,7 +112,7 @@ public final class StorageFormatter {
               + " nodes with role replica, but lists "
               + (config.foundingNodes().size() - indexNodeCount));
     }
-    return ClusterMetadata.createInitial(
+    return InitialMetadata.createMetadata(
         config.clusterId(),
         config.foundingNodes().stream().map(node -> node.toNodeInfo(config.isTls())).toList(),
         partitionCount,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.bench.workload.SeededHistory;
 import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.InitialMetadata;
 import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.NodeAddress;
@@ -37,7 +38,7 @@ class SeededWeightsTest {
         SeededWeights.estimateWeights(
             template.createWorkload(CLUSTER_SIZE), catalog, PARTITION_COUNT);
     ClusterMetadata metadata =
-        ClusterMetadata.createInitial(
+        InitialMetadata.createMetadata(
             "cluster", nodes, PARTITION_COUNT, catalog, partition -> weights[partition]);
 
     int[] replicaCounts = new int[CLUSTER_SIZE + 1];

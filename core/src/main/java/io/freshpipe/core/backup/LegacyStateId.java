@@ -1,6 +1,6 @@
 package io.freshpipe.core.backup;
 
-import io.freshpipe.core.control.RecordCodec;
+import io.freshpipe.core.runtime.RecordCodec;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicPosition;
 import io.freshpipe.core.topic.TopicState;

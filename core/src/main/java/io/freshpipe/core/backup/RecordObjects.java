@@ -1,9 +1,9 @@
 package io.freshpipe.core.backup;
 
-import io.freshpipe.core.control.RecordCodec;
 import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.objects.Envelope;
 import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.runtime.RecordCodec;
 import java.io.IOException;
 
 /** Reads and writes objects that hold one record, in the encoding of the metadata. */

@@ -2,9 +2,7 @@ package io.freshpipe.core.backup;
 
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.MetadataCodec;
-import io.freshpipe.core.control.RejectedStoreService;
-import io.freshpipe.core.control.RekeyCoordinator;
-import io.freshpipe.core.control.TopicStoreService;
+import io.freshpipe.core.control.RekeyStates;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.history.OfflineHistory;
@@ -22,6 +20,7 @@ import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.topic.LaterTopics;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.core.topic.TopicStore;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -71,8 +70,7 @@ public record RestorePoint(
 
   /** Returns the restored metadata on the nodes of {@code founding}, with one history id. */
   public ClusterMetadata createMetadata(ClusterMetadata founding, long historyNonce) {
-    return RekeyCoordinator.reopenRekeys(metadata, completeTime)
-        .moveToNodes(founding, historyNonce);
+    return RekeyStates.reopenRekeys(metadata, completeTime).moveToNodes(founding, historyNonce);
   }
 
   /**
@@ -82,8 +80,7 @@ public record RestorePoint(
   HistoryId computeStateId() {
     ByteWriter state = new ByteWriter();
     state.writeBytes(
-        TopicStoreService.encodeSnapshot(
-            listTopicStates(), MetadataCodec.encodeMetadata(metadata)));
+        TopicStore.encodeSnapshot(listTopicStates(), MetadataCodec.encodeMetadata(metadata)));
     if (invalidRecordsKey != null) {
       state.writeString(invalidRecordsKey.format());
     }
@@ -186,10 +183,9 @@ public record RestorePoint(
   public byte[] restoreGroup(FileStore files, ClusterMetadata restored, int groupId)
       throws IOException {
     if (groupId == ClusterMetadata.METADATA_GROUP) {
-      return TopicStoreService.encodeSnapshot(
+      return TopicStore.encodeSnapshot(
           addMissingStates(listTopicStates(), StreamTopic.Start.EARLIEST, TopicState::createUnread),
-          RejectedStoreService.encodeSnapshot(
-              MetadataCodec.encodeMetadata(restored), readInvalidRecords()));
+          readInvalidRecords().encodeSnapshot(MetadataCodec.encodeMetadata(restored)));
     }
     StoredLog log = logs.get(groupId);
     ObjectManifest manifest = readManifest(log.manifestKey());

@@ -1,6 +1,7 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.core.control.ControlMessage.Envelope;
+import io.freshpipe.core.runtime.RecordCodec;
 import java.nio.ByteBuffer;
 import java.util.List;
 

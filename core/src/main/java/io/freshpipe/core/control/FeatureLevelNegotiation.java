@@ -8,14 +8,6 @@ import org.jspecify.annotations.Nullable;
 final class FeatureLevelNegotiation {
   private FeatureLevelNegotiation() {}
 
-  /** Returns the highest level that all of {@code nodes} support, apart from removed ones. */
-  static int findCommonLevel(List<NodeEntry> nodes) {
-    return listMembers(nodes).stream()
-        .mapToInt(node -> node.info().featureLevels().max())
-        .min()
-        .orElseThrow();
-  }
-
   /** Raises the level to the highest that any node supports, if all are running and support it. */
   static CommandEffect raiseLevel(ClusterMetadata metadata) {
     List<NodeEntry> members = listMembers(metadata.nodes());

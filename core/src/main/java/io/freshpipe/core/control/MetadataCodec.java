@@ -1,6 +1,7 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.core.objects.StoredMetadata;
+import io.freshpipe.core.runtime.RecordCodec;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.message.ClusterHistory;
 

@@ -22,20 +22,10 @@ import org.slf4j.LoggerFactory;
  * ahead. Their rows lack events, so their groups get new ids, and every replica builds them again.
  * See journal/bugs/views-and-catalog/feature-keeps-wrong-horizon.md.
  */
-public final class MinEventTimeRepair {
+final class MinEventTimeRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(MinEventTimeRepair.class);
 
   private Set<Integer> prematureGroupIds = Set.of();
-
-  /** Returns whether {@code view} ignores events that are retained at {@code timeMillis}. */
-  public static boolean hasPrematureFeature(ViewDefinition view, Catalog catalog, long timeMillis) {
-    for (Feature feature : view.features()) {
-      if (isPremature(feature, catalog, timeMillis)) {
-        return true;
-      }
-    }
-    return false;
-  }
 
   /**
    * Returns {@code catalog} without the groups that this scan and the previous one found premature.
@@ -47,7 +37,7 @@ public final class MinEventTimeRepair {
     List<FeatureGroup> groups = new ArrayList<>(catalog.groups());
     for (FeatureGroup group : catalog.groups()) {
       int groupId = group.definition().id();
-      if (hasPrematureFeature(group.definition(), catalog, timeMillis)) {
+      if (MinEventTimeCheck.hasPrematureFeature(group.definition(), catalog, timeMillis)) {
         ViewDefinition replacement =
             lowerTimes(
                 group.definition(), catalog.nextViewId() + newIds.size(), catalog, timeMillis);
@@ -104,19 +94,9 @@ public final class MinEventTimeRepair {
     return view.withId(newId).withFeatures(features, view.derived());
   }
 
-  private static boolean isPremature(Feature feature, Catalog catalog, long timeMillis) {
-    StreamSchema stream = Objects.requireNonNull(catalog.findStream(feature.streamId()));
-    return feature.minEventTime()
-        > Math.max(
-                Math.max(0, stream.getExpiredRecords().computeEndTime()),
-                stream.computeExpiryTime(timeMillis))
-            + stream.computeHorizonMarginMillis()
-            + RetentionHorizons.CLOCK_ERROR_MILLIS;
-  }
-
   /** Gives a premature feature the time of an {@code apply} at {@code timeMillis}. */
   private static Feature lowerTime(Feature feature, Catalog catalog, long timeMillis) {
-    if (!isPremature(feature, catalog, timeMillis)) {
+    if (!MinEventTimeCheck.isMinEventTimeTooHigh(feature, catalog, timeMillis)) {
       return feature;
     }
     StreamSchema stream = Objects.requireNonNull(catalog.findStream(feature.streamId()));

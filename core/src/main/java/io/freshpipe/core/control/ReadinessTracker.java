@@ -88,7 +88,7 @@ final class ReadinessTracker {
     for (ViewEntry view : ReplayQueue.listAdmittedVersions(catalog)) {
       int viewId = view.definition().id();
       if (view.state() != ViewState.REPLAYING
-          || RekeyCoordinator.findIncompleteKey(catalog, view) != null) {
+          || RekeyStates.findIncompleteKey(catalog, view) != null) {
         continue;
       }
       checkedIds.add(viewId);

@@ -7,9 +7,9 @@ import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.RecordCodec;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.protocol.ByteReader;
-import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -21,11 +21,8 @@ import org.jspecify.annotations.Nullable;
  * it, and it changes no metadata version. A read is an entry too, so a deposed leader answers none.
  */
 public final class RejectedStoreService {
-  /** The format version of entries and snapshots, and distinct from those of the metadata. */
-  private static final int FORMAT_VERSION = 0x52;
-
   private static final RecordCodec<Proposal> PROPOSALS =
-      new RecordCodec<>("rejected-record command", FORMAT_VERSION, Proposal.class);
+      new RecordCodec<>("rejected-record command", RejectedStore.FORMAT_VERSION, Proposal.class);
   private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int TIMEOUT_SECONDS = 5;
 
@@ -108,7 +105,7 @@ public final class RejectedStoreService {
 
   /** Applies a committed entry, and returns false if it is a metadata delta instead. */
   boolean tryApplyEntry(RaftGroup group, LogEntry entry) {
-    if (entry.payload()[0] != FORMAT_VERSION) {
+    if (entry.payload()[0] != RejectedStore.FORMAT_VERSION) {
       return false;
     }
     Proposal proposal = PROPOSALS.decodeValue(entry.payload());
@@ -125,22 +122,14 @@ public final class RejectedStoreService {
 
   /** Returns the state of a log snapshot: the encoded metadata, and the store. */
   byte[] encodeSnapshot(byte[] encodedMetadata) {
-    return encodeSnapshot(encodedMetadata, store);
-  }
-
-  public static byte[] encodeSnapshot(byte[] encodedMetadata, RejectedStore store) {
-    ByteWriter writer = new ByteWriter();
-    writer.writeByte(FORMAT_VERSION);
-    writer.writeBytes(encodedMetadata);
-    store.writeSnapshot(writer);
-    return writer.toByteArray();
+    return store.encodeSnapshot(encodedMetadata);
   }
 
   /** Restores the store, and returns the encoded metadata, which is all that 0.1.0 wrote. */
   byte[] installSnapshot(byte[] state) {
     purger.restartPurge();
     ByteReader reader = new ByteReader(state);
-    if (!reader.hasRemaining() || reader.readByte() != FORMAT_VERSION) {
+    if (!reader.hasRemaining() || reader.readByte() != RejectedStore.FORMAT_VERSION) {
       store = new RejectedStore();
       return state;
     }

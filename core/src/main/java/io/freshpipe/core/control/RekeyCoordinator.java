@@ -8,8 +8,6 @@ import io.freshpipe.protocol.catalog.RekeyProgress.Partition;
 import io.freshpipe.protocol.catalog.RekeyProgress.Phase;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamSchema.KeyBinding;
-import io.freshpipe.protocol.catalog.ViewEntry;
-import io.freshpipe.protocol.catalog.ViewState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -18,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * have caught up, it hands the key over to the producers, and ends the rekey. At feature level 4,
  * it holds the stream's writes for the last copies instead. See journal/rekeying.md.
  */
-public final class RekeyCoordinator {
+final class RekeyCoordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(RekeyCoordinator.class);
 
   // Each checkpoint is a metadata version, which every node and client fetches.
@@ -115,51 +112,16 @@ public final class RekeyCoordinator {
     return progress.isHistoryCopied() ? "; catching up with the producers" : "";
   }
 
-  /**
-   * Starts each rekey again whose last copies may be missing from logs that are complete only until
-   * {@code completeTime}.
-   */
-  public static ClusterMetadata reopenRekeys(ClusterMetadata metadata, long completeTime) {
-    Catalog catalog =
-        mapKeys(
-            metadata.catalog(),
-            (_, key) ->
-                key.rekeyedTime() > completeTime - RetentionHorizons.CLOCK_ERROR_MILLIS
-                        || key.isInHandover()
-                    ? key.withRekeyState(0, null)
-                    : key);
-    if (catalog.equals(metadata.catalog())) {
-      return metadata;
-    }
-    List<ViewEntry> views =
-        catalog.views().stream()
-            .map(
-                view ->
-                    view.state() == ViewState.READY && findIncompleteKey(catalog, view) != null
-                        ? view.withState(ViewState.REPLAYING, null)
-                        : view)
-            .toList();
-    return MetadataDelta.createCatalogDelta(metadata, catalog.withViews(views), Map.of())
-        .applyTo(metadata);
-  }
-
   /** Returns {@code catalog} with the added keys of feature level 4, which keep empty values. */
   static Catalog keepEmptyValues(Catalog catalog) {
     for (StreamSchema stream : catalog.streams()) {
       for (KeyBinding key : stream.keys()) {
         if (key.addedTime() != 0 && !key.keepsEmptyValue()) {
-          return mapKeys(catalog, (_, each) -> each.withKeptEmptyValue());
+          return RekeyStates.mapKeys(catalog, (_, each) -> each.withKeptEmptyValue());
         }
       }
     }
     return catalog;
-  }
-
-  static @Nullable KeyBinding findIncompleteKey(Catalog catalog, ViewEntry view) {
-    return catalog.listKeys(view.definition()).stream()
-        .filter(KeyBinding::isRekeying)
-        .findFirst()
-        .orElse(null);
   }
 
   /**
@@ -181,7 +143,7 @@ public final class RekeyCoordinator {
     }
     hasHandover = metadata.catalog().streams().stream().anyMatch(StreamSchema::isInHandover);
     Catalog catalog =
-        mapKeys(
+        RekeyStates.mapKeys(
             metadata.catalog(),
             (stream, key) ->
                 key.isRekeying() ? advanceKey(stream, key, metadata, timeMillis, nowNanos) : key);
@@ -355,16 +317,5 @@ public final class RekeyCoordinator {
                         (index, reported) ->
                             partitions.set(index, partitions.get(index).mergeWith(reported))));
     return List.copyOf(partitions);
-  }
-
-  private static Catalog mapKeys(
-      Catalog catalog, BiFunction<StreamSchema, KeyBinding, KeyBinding> mapper) {
-    return catalog.withStreams(
-        catalog.streams().stream()
-            .map(
-                stream ->
-                    stream.withKeys(
-                        stream.keys().stream().map(key -> mapper.apply(stream, key)).toList()))
-            .toList());
   }
 }

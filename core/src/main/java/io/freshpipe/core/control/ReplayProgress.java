@@ -87,7 +87,7 @@ final class ReplayProgress {
   void measureViews(ClusterMetadata metadata, Collection<IndexedReport> reports, long nowNanos) {
     for (ViewEntry view : ReplayQueue.listAdmittedVersions(metadata.catalog())) {
       if (isUnfinished(view)) {
-        StreamSchema.KeyBinding key = RekeyCoordinator.findIncompleteKey(metadata.catalog(), view);
+        StreamSchema.KeyBinding key = RekeyStates.findIncompleteKey(metadata.catalog(), view);
         long copiedCount = key == null || key.progress() == null ? 0 : key.progress().countEvents();
         measureView(
             view.definition().id(), metadata.getPartitionCount(), copiedCount, reports, nowNanos);

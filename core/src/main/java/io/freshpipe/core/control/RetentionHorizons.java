@@ -1,5 +1,7 @@
 package io.freshpipe.core.control;
 
+import static io.freshpipe.core.transport.ClusterClock.CLOCK_ERROR_MILLIS;
+
 import io.freshpipe.core.pipeline.LimitedWindows;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.RetentionSuspension;
@@ -27,11 +29,6 @@ final class RetentionHorizons {
   private static final long SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MAX_STEP_MILLIS = TimeUnit.MINUTES.toMillis(30);
   private static final int STEPS_PER_RETENTION = 240;
-
-  /**
-   * How far a replica's cluster time may be behind the leader's, and its windows still be complete.
-   */
-  static final long CLOCK_ERROR_MILLIS = 1000;
 
   /** Relative to the monotonic clock, so that wall clocks that all jump ahead delete slowly. */
   private static final int MAX_SPEED = 10;

@@ -232,7 +232,7 @@ final class StatusBuilder {
     StreamSchema.KeyBinding incompleteKey =
         view.state() == ViewState.READY
             ? null
-            : RekeyCoordinator.findIncompleteKey(metadata.catalog(), view);
+            : RekeyStates.findIncompleteKey(metadata.catalog(), view);
     RekeyProgress rekey = incompleteKey == null ? null : incompleteKey.progress();
     if (rekey != null && rekey.countEvents() > 0) {
       // The version folds the copies as they arrive.

@@ -3,6 +3,7 @@ package io.freshpipe.core.control;
 import io.freshpipe.core.raft.LogEntry;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.RecordCodec;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.core.topic.TopicStore;
@@ -18,13 +19,8 @@ import org.jspecify.annotations.Nullable;
  * changes no metadata version. A read is an entry too, so a deposed leader answers none.
  */
 public final class TopicStoreService {
-  /** The first byte of entries and snapshots, distinct from those of the group's other contents. */
-  private static final int FORMAT_VERSION = 0x54;
-
   private static final RecordCodec<Proposal> PROPOSALS =
-      new RecordCodec<>("topic command", FORMAT_VERSION, Proposal.class);
-  private static final RecordCodec<Snapshot> SNAPSHOTS =
-      new RecordCodec<>("topic snapshot", FORMAT_VERSION, Snapshot.class);
+      new RecordCodec<>("topic command", TopicStore.FORMAT_VERSION, Proposal.class);
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final ControlHost host;
@@ -40,9 +36,6 @@ public final class TopicStoreService {
   public record Result(boolean isCommitted, @Nullable TopicState state) {}
 
   record Proposal(int originId, long requestId, TopicCommand command) {}
-
-  @SuppressWarnings("ArrayRecordComponent") // The bytes are handed over, not copied or compared.
-  record Snapshot(List<TopicState> states, byte[] otherState) {}
 
   TopicStoreService(ControlChannel channel, ControlHost host, NodeRuntime runtime) {
     this.host = host;
@@ -86,7 +79,7 @@ public final class TopicStoreService {
 
   /** Applies a committed entry, and returns false if it is not a topic command. */
   boolean tryApplyEntry(RaftGroup group, LogEntry entry) {
-    if (entry.payload()[0] != FORMAT_VERSION) {
+    if (entry.payload()[0] != TopicStore.FORMAT_VERSION) {
       return false;
     }
     Proposal proposal = PROPOSALS.decodeValue(entry.payload());
@@ -102,23 +95,16 @@ public final class TopicStoreService {
    * Returns the state of a log snapshot: the store without dropped streams, and {@code otherState}.
    */
   byte[] encodeSnapshot(byte[] otherState, Catalog catalog) {
-    return encodeSnapshot(
+    return TopicStore.encodeSnapshot(
         store.listStates().stream()
             .filter(state -> !catalog.isStreamDropped(state.key().streamId()))
             .toList(),
         otherState);
   }
 
-  public static byte[] encodeSnapshot(List<TopicState> states, byte[] otherState) {
-    return SNAPSHOTS.encodeValue(new Snapshot(states, otherState));
-  }
-
-  /** Restores the store, and returns the other state, which is all that release 0.2.0 wrote. */
+  /** Restores the store, and returns the other state. */
   byte[] installSnapshot(byte[] state) {
-    Snapshot snapshot =
-        state.length > 0 && state[0] == FORMAT_VERSION
-            ? SNAPSHOTS.decodeValue(state)
-            : new Snapshot(List.of(), state);
+    TopicStore.Snapshot snapshot = TopicStore.decodeSnapshot(state);
     store = new TopicStore(snapshot.states());
     return snapshot.otherState();
   }

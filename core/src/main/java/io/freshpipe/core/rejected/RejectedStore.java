@@ -17,6 +17,9 @@ import java.util.TreeMap;
 
 /** The invalid Kafka records that releases before 0.3.0 stored in the metadata group. */
 public final class RejectedStore {
+  /** The format version of entries and snapshots, and distinct from those of the metadata. */
+  public static final int FORMAT_VERSION = 0x52;
+
   // A replay of the log must refuse the batches that those releases refused.
   public static final int MAX_STREAM_BYTES = 8 << 20;
   public static final int MAX_TOTAL_BYTES = 16 << 20;
@@ -107,6 +110,15 @@ public final class RejectedStore {
         && (schema.retentionHorizon() == 0
             || entry.storedAtMillis()
                 < schema.retentionHorizon() + schema.computeHorizonMarginMillis());
+  }
+
+  /** Returns the state of a log snapshot: {@code encodedMetadata}, and this store. */
+  public byte[] encodeSnapshot(byte[] encodedMetadata) {
+    ByteWriter writer = new ByteWriter();
+    writer.writeByte(FORMAT_VERSION);
+    writer.writeBytes(encodedMetadata);
+    writeSnapshot(writer);
+    return writer.toByteArray();
   }
 
   public void writeSnapshot(ByteWriter writer) {

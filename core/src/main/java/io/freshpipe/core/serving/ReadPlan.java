@@ -1,6 +1,6 @@
 package io.freshpipe.core.serving;
 
-import io.freshpipe.core.control.MinEventTimeRepair;
+import io.freshpipe.core.control.MinEventTimeCheck;
 import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.feature.ExpiredValueCheck;
 import io.freshpipe.core.rowstore.RowStore;
@@ -144,10 +144,10 @@ public final class ReadPlan {
     return groups;
   }
 
-  /** See {@link MinEventTimeRepair#hasPrematureFeature}. */
+  /** See {@link MinEventTimeCheck#hasPrematureFeature}. */
   public boolean hasPrematureFeature(long timeMillis) {
     if (timeMillis < matureTimeMillis
-        && !MinEventTimeRepair.hasPrematureFeature(view.definition(), catalog, timeMillis)) {
+        && !MinEventTimeCheck.hasPrematureFeature(view.definition(), catalog, timeMillis)) {
       matureTimeMillis = timeMillis;
     }
     return timeMillis < matureTimeMillis;

@@ -1,5 +1,6 @@
 package io.freshpipe.core.topic;
 
+import io.freshpipe.core.runtime.RecordCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -9,10 +10,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The deterministic state machine that holds the newest {@link TopicState} of each stream. */
 public final class TopicStore {
+  /** The first byte of entries and snapshots, distinct from those of the group's other contents. */
+  public static final int FORMAT_VERSION = 0x54;
+
+  private static final RecordCodec<Snapshot> SNAPSHOTS =
+      new RecordCodec<>("topic snapshot", FORMAT_VERSION, Snapshot.class);
+
   private final Map<Integer, TopicState> statesByStream = new TreeMap<>();
 
   // A restore's states for topics that are yet to replace the current ones.
   private final Map<Integer, TopicState> nextStatesByStream = new TreeMap<>();
+
+  /** The state of a snapshot of the metadata group's log. */
+  @SuppressWarnings("ArrayRecordComponent") // The bytes are handed over, not copied or compared.
+  public record Snapshot(List<TopicState> states, byte[] otherState) {}
 
   /** A stream's last state in {@code states} is its current one. */
   public TopicStore(List<TopicState> states) {
@@ -116,5 +127,16 @@ public final class TopicStore {
             moved.size() > 1 || state.loss() != null
                 ? loss + TopicState.OTHER_LOSSES_SUFFIX
                 : loss);
+  }
+
+  public static byte[] encodeSnapshot(List<TopicState> states, byte[] otherState) {
+    return SNAPSHOTS.encodeValue(new Snapshot(states, otherState));
+  }
+
+  /** Also accepts a snapshot of release 0.2.0, which has only the other state. */
+  public static Snapshot decodeSnapshot(byte[] state) {
+    return state.length > 0 && state[0] == FORMAT_VERSION
+        ? SNAPSHOTS.decodeValue(state)
+        : new Snapshot(List.of(), state);
   }
 }

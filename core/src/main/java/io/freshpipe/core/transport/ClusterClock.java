@@ -24,6 +24,11 @@ import java.util.function.Consumer;
  * of two peers' are right, no delay changes the time.
  */
 public final class ClusterClock {
+  /**
+   * How far a replica's cluster time may be behind the leader's, and its windows still be complete.
+   */
+  public static final long CLOCK_ERROR_MILLIS = 1000;
+
   private static final long SAMPLE_REFRESH_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** After a loss of time, how long the voters have to agree before one peer's clock counts. */

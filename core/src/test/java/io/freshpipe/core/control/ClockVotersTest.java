@@ -62,6 +62,6 @@ class ClockVotersTest {
                         machineById.apply(id),
                         "zone"))
             .toList();
-    return ClusterMetadata.createInitial("cluster", nodes, nodeCount);
+    return InitialMetadata.createMetadata("cluster", nodes, nodeCount);
   }
 }

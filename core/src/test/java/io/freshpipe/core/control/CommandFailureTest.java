@@ -2,6 +2,7 @@ package io.freshpipe.core.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.runtime.RecordCodec;
 import io.freshpipe.protocol.rejected.RejectedRecord;
 import org.junit.jupiter.api.Test;
 

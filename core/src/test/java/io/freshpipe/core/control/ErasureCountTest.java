@@ -61,7 +61,7 @@ class ErasureCountTest {
         IntStream.rangeClosed(1, 3).mapToObj(id -> TestNodes.createNode(id, 3, 1)).toList();
     return ErasureCommand.computeEffect(
             new AdminCommand.Erase("card", "c-17", false, 1, 5),
-            ClusterMetadata.createInitial(TestNodes.CLUSTER_ID, nodes, 1, catalog),
+            InitialMetadata.createMetadata(TestNodes.CLUSTER_ID, nodes, 1, catalog),
             2)
         .result();
   }

@@ -13,7 +13,7 @@ class FirstMetadataRuleTest {
 
   private final ClusterMetadata original = TestNodes.createMetadata(4, 3, 1, 1);
   private final ClusterMetadata copy =
-      ClusterMetadata.createInitial(
+      InitialMetadata.createMetadata(
               original.clusterId(),
               original.nodes().stream()
                   .map(node -> node.id() == 1 ? node.info() : moveNode(node.info()))

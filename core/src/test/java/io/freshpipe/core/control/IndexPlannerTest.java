@@ -71,7 +71,7 @@ class IndexPlannerTest {
   }
 
   private static ClusterMetadata createMetadata(int indexNodeCount) {
-    return ClusterMetadata.createInitial(
+    return InitialMetadata.createMetadata(
         "test",
         IntStream.rangeClosed(1, 3 + indexNodeCount)
             .mapToObj(id -> id <= 3 ? TestNodes.createNode(id, 3, 1) : createIndexNode(id))

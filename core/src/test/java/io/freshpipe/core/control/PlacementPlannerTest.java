@@ -42,14 +42,14 @@ class PlacementPlannerTest {
     List<NodeInfo> nodes =
         IntStream.rangeClosed(1, 10).mapToObj(id -> createNode(id, 4, 2)).toList();
 
-    assertThat(ClusterMetadata.createInitial("id", nodes.reversed(), 37))
-        .isEqualTo(ClusterMetadata.createInitial("id", nodes, 37));
-    assertThatThrownBy(() -> ClusterMetadata.createInitial("id", nodes, 0))
+    assertThat(InitialMetadata.createMetadata("id", nodes.reversed(), 37))
+        .isEqualTo(InitialMetadata.createMetadata("id", nodes, 37));
+    assertThatThrownBy(() -> InitialMetadata.createMetadata("id", nodes, 0))
         .hasMessageContaining("partitionCount is 0");
-    assertThatThrownBy(() -> ClusterMetadata.createInitial("id", nodes.subList(0, 2), 1))
+    assertThatThrownBy(() -> InitialMetadata.createMetadata("id", nodes.subList(0, 2), 1))
         .hasMessageContaining("at least 3");
     assertThatThrownBy(
-            () -> ClusterMetadata.createInitial("id", Collections.nCopies(3, nodes.getFirst()), 1))
+            () -> InitialMetadata.createMetadata("id", Collections.nCopies(3, nodes.getFirst()), 1))
         .hasMessageContaining("repeated");
   }
 

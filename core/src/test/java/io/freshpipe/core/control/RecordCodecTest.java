@@ -3,6 +3,7 @@ package io.freshpipe.core.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshpipe.core.runtime.RecordCodec;
 import io.freshpipe.protocol.MalformedDataException;
 import java.util.List;
 import java.util.Map;

@@ -3,6 +3,7 @@ package io.freshpipe.core.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.pipeline.PipelineCompiler;
+import io.freshpipe.core.runtime.RecordCodec;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.RekeyProgress;
 import io.freshpipe.protocol.catalog.RekeyProgress.Partition;

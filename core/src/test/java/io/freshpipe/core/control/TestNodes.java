@@ -25,7 +25,7 @@ final class TestNodes {
 
   static ClusterMetadata createMetadata(
       int nodeCount, int partitionCount, int machineCount, int zoneCount) {
-    return ClusterMetadata.createInitial(
+    return InitialMetadata.createMetadata(
         CLUSTER_ID,
         IntStream.rangeClosed(1, nodeCount)
             .mapToObj(id -> createNode(id, machineCount, zoneCount))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlPlane;
+import io.freshpipe.core.control.InitialMetadata;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.node.FoundingStorage;
 import io.freshpipe.core.node.Node;
@@ -127,7 +128,7 @@ class ForeignDataSimulationTest {
     SimulatedDisk disk = new SimulatedDisk();
     FoundingStorage.formatStorage(
         2,
-        ClusterMetadata.createInitial(
+        InitialMetadata.createMetadata(
             clusterId,
             Stream.of(1, 2, 3).map(test.cluster::createNodeInfo).toList(),
             PARTITION_COUNT - 1),

@@ -10,6 +10,7 @@ import io.freshpipe.core.backup.RoleSelector;
 import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.InitialMetadata;
 import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.objects.ErasureOwners;
 import io.freshpipe.core.objects.ObjectKey;
@@ -293,7 +294,7 @@ class RestoreRoleTest {
       throws IOException {
     SimulatedCluster cluster = clusters.getLast().test.cluster;
     ClusterMetadata founding =
-        ClusterMetadata.createInitial(
+        InitialMetadata.createMetadata(
             cluster.getNewestMetadata().clusterId(),
             foundingIds.stream().map(cluster::createNodeInfo).toList(),
             2);

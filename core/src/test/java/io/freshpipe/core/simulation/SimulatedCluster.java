@@ -6,6 +6,7 @@ import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.InitialMetadata;
 import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.freshness.Watermark;
@@ -156,7 +157,7 @@ final class SimulatedCluster implements AutoCloseable {
               + 600 * Timeline.SECOND);
     }
     ClusterMetadata metadata =
-        ClusterMetadata.createInitial(
+        InitialMetadata.createMetadata(
             CLUSTER_ID,
             IntStream.rangeClosed(1, shape.nodeCount() + shape.indexNodeCount())
                 .mapToObj(this::createNodeInfo)

@@ -10,8 +10,8 @@ import io.freshpipe.core.backup.StoredLog;
 import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.InitialMetadata;
 import io.freshpipe.core.control.MetadataCodec;
-import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.objects.Envelope;
@@ -24,6 +24,7 @@ import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.core.topic.TopicStore;
 import io.freshpipe.core.transport.PeerIdentity;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Erasure;
@@ -148,7 +149,7 @@ class StoreLineageTest {
     ByteWriter state = new ByteWriter();
     state.writeBytes(
         editRecord(
-            TopicStoreService.encodeSnapshot(topics, metadata),
+            TopicStore.encodeSnapshot(topics, metadata),
             tree ->
                 tree.withObject("/states/0")
                     .remove(List.of("acceptedSchemaIds", "loadEndTime", "loadStartTime"))));
@@ -478,7 +479,7 @@ class StoreLineageTest {
   private RestoreAttempt selectAttempt(int nodeId, RestoreRole role) throws IOException {
     SimulatedCluster cluster = original.test.cluster;
     ClusterMetadata founding =
-        ClusterMetadata.createInitial(
+        InitialMetadata.createMetadata(
             cluster.getNewestMetadata().clusterId(),
             IntStream.rangeClosed(1, 3).mapToObj(cluster::createNodeInfo).toList(),
             2);

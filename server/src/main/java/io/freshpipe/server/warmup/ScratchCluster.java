@@ -4,6 +4,7 @@ import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.InitialMetadata;
 import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.pipeline.PipelineFormatter;
@@ -61,7 +62,7 @@ final class ScratchCluster implements AutoCloseable {
     for (int nodeId = 1; nodeId <= Placement.REPLICA_COUNT; nodeId++) {
       infos.add(addNode(nodeId, clusterId, environment));
     }
-    ClusterMetadata metadata = ClusterMetadata.createInitial(clusterId, infos, PARTITION_COUNT);
+    ClusterMetadata metadata = InitialMetadata.createMetadata(clusterId, infos, PARTITION_COUNT);
     try (var _ = MDC.putCloseable(LOG_CONTEXT_KEY, "true")) {
       for (NodeInfo info : infos) {
         nodes.get(info.id() - 1).foundCluster(info, metadata, environment.clock());

@@ -7,6 +7,7 @@ import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.EventEncoder;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.InitialMetadata;
 import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
@@ -265,7 +266,7 @@ public class RequestHeapTest {
             "event_time",
             List.of());
     ClusterMetadata initial =
-        ClusterMetadata.createInitial(
+        InitialMetadata.createMetadata(
             "test",
             IntStream.rangeClosed(1, 3)
                 .mapToObj(

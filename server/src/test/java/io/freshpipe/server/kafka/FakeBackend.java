@@ -10,6 +10,7 @@ import io.freshpipe.client.WriteStatus;
 import io.freshpipe.client.routing.SequenceQuorum;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.InitialMetadata;
 import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.node.SequenceTable;
 import io.freshpipe.core.runtime.HeapBudget;
@@ -117,7 +118,7 @@ final class FakeBackend implements KafkaBackend {
                         "machine" + i,
                         "zone"))
             .toList();
-    metadata = replaceCatalog(ClusterMetadata.createInitial("test", nodes, 3), CATALOG);
+    metadata = replaceCatalog(InitialMetadata.createMetadata("test", nodes, 3), CATALOG);
   }
 
   synchronized void setCatalog(Catalog catalog) {

@@ -3,6 +3,7 @@ package io.freshpipe.server.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.InitialMetadata;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.pipeline.PipelineCompiler;
@@ -24,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class InvalidRecordCopierTest {
   private static final ClusterMetadata METADATA =
-      ClusterMetadata.createInitial(
+      InitialMetadata.createMetadata(
           "test",
           IntStream.rangeClosed(1, 3)
               .mapToObj(

@@ -5,7 +5,7 @@ import io.freshpipe.client.EventEncoder;
 import io.freshpipe.client.RowEncoder;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
-import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.InitialMetadata;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.pipeline.PipelineCompiler;
@@ -45,7 +45,7 @@ final class SimulatedHost implements ReaderHost {
   static final int MISSING_SCHEMA_ID = 7;
   private static final long BASE_TIME = 1_800_000_000_000L;
   private static final RoutingTable TABLE =
-      ClusterMetadata.createInitial(
+      InitialMetadata.createMetadata(
               "test",
               IntStream.rangeClosed(1, 3)
                   .mapToObj(

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.EventEncoder;
 import io.freshpipe.client.routing.ReceivedBarrier;
-import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.InitialMetadata;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.core.topic.TopicPosition;
@@ -74,7 +74,7 @@ class TopicWriterTest {
     List<KeyBinding> keys =
         List.of(stream.keys().getFirst(), new KeyBinding(2, "ip", 1, 1, rekeyedTime, null));
     RoutingTable table =
-        ClusterMetadata.createInitial(
+        InitialMetadata.createMetadata(
                 "test",
                 IntStream.rangeClosed(1, 3)
                     .mapToObj(

@@ -1,4 +1,4 @@
-package io.freshpipe.core.control;
+package io.freshpipe.core.runtime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
