@@ -44,6 +44,7 @@ public final class AdmissionController {
   private final DelaySignal readDelay = new DelaySignal(Duration.ofMillis(3));
   private final DelaySignal diskDelay = new DelaySignal(Duration.ofMillis(20));
   private final DiskSaturationLimit saturationLimit = new DiskSaturationLimit();
+  private final DecisionSlack decisionSlack = new DecisionSlack();
   private final CpuHeadroom headroom;
   private final RateLimit workerLimit;
   private final RateLimit byteLimit = new RateLimit(MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
@@ -58,7 +59,8 @@ public final class AdmissionController {
    * @param worstAgeNanos the worst index watermark age, or {@link Long#MAX_VALUE} if one is missing
    * @param backlogNanos the longest time since an index was level with its log. Unlike the age, it
    *     has none of the network's jitter
-   * @param loopDelayNanos how late the event loop ran its timer, which is what a request queues for
+   * @param loopDelayNanos how late the event loop ran its timer, which is what a request queues
+   *     for. On a busy loop, only the part that other threads may have caused counts
    * @param syncNanos the longest wait for a WAL sync
    */
   public record Sample(
@@ -76,6 +78,11 @@ public final class AdmissionController {
   /** Records that a read or a live write has arrived. */
   public void recordLiveRequest() {
     trafficExpiryNanos = updatedNanos + TRAFFIC_TIMEOUT_NANOS;
+  }
+
+  /** Records that a decision's write has left the event loop's queue after {@code queuedNanos}. */
+  public void recordDecision(long queuedNanos) {
+    decisionSlack.recordDecision(queuedNanos);
   }
 
   /** Takes one sample of a live path that is not paced. */
@@ -96,6 +103,9 @@ public final class AdmissionController {
     double meteredCpus = workerLimit.recordUsage(scheduler.getMeteredNanos() / 1e9, elapsedSeconds);
     double spareCpus =
         headroom.updateSpareCpus(scheduler.getClock().getCpuLoad(), meteredCpus, elapsedSeconds);
+    if (!decisionSlack.updateSlack(elapsedSeconds)) {
+      spareCpus = 0;
+    }
     byteLimit.recordUsage((double) scheduler.getMeteredBytes(), elapsedSeconds);
     slackNanos =
         FreshnessBudget.NANOS

@@ -73,8 +73,9 @@ final class NodeTicker {
     context.getReplication().getPacer().setBacklog(tick.latenessNanos());
     Heartbeats heartbeats = context.getReplication().getHeartbeats();
     heartbeats.startTick(nowNanos, tick.latenessNanos());
-    heartbeats.recordStall(
-        tick.latenessNanos(), context.getRuntime().clock().getThreadCpuNanos(), nowNanos);
+    long cpuNanos = context.getRuntime().clock().getThreadCpuNanos();
+    heartbeats.recordStall(tick.latenessNanos(), cpuNanos, nowNanos);
+    context.getReplication().getLoopLoad().updateRunningShare(cpuNanos, nowNanos);
     heartbeats.compareWalLatency(context.getReplication().getWal(), nowNanos);
     WatermarkAggregator watermarks = new WatermarkAggregator();
     wakeReplicasOnFault(timers, nowNanos);
@@ -153,7 +154,7 @@ final class NodeTicker {
         new AdmissionController.Sample(
             Math.max(watermarks.getWorstAgeNanos(), indexNodeDelayNanos),
             watermarks.getWorstBacklogNanos(),
-            tick.latenessNanos(),
+            context.getReplication().getLoopLoad().computeForeignDelayNanos(tick.latenessNanos()),
             context.getReplication().getWal().getLatency().takeMaxNanos(nowNanos)),
         context.getReplication().computePacingAgeNanos(nowNanos),
         nowNanos);
