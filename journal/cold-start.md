@@ -52,3 +52,26 @@ The paused replays' bases, which load at the same moment, still fault their page
 | A scratch partition on the real nodes | Placement, the WAL and every report would need an exception for it. |
 | The AOT cache | Under ZGC, JDK 25 [stores no profiles](restart-time.md#rejected). |
 | A fixed pipeline | It would compile aggregates that the user does not have, and miss others. |
+
+## After readiness
+
+On 100 machines with `--decide`, 74, 56 and 38% of the first three 10 s were still late. The warm-up had shared its 40 s with the loading of the bases, and the nodes then idled for 40 to 120 s before the load.
+
+| fifth of the nodes, by scratch writes | 1st | 2nd | 3rd | 4th | 5th |
+| --- | --- | --- | --- | --- | --- |
+| Scratch writes at readiness | 1,300 | 5,600 | 11,100 | 13,100 | 14,800 |
+| The compilers' CPU seconds in the first minute of load | 15.4 | 11.4 | 10.1 | 8.9 | 9.3 |
+| Positions shed in the first 30 s, for 100 that were served | 29 | 13 | 4.6 | 5.3 | 4.8 |
+
+Slower machines explain part of that order. Four nodes made no write, since their scratch cluster's election outlasted the `apply`, which is now repeated.
+The warm-up now goes on after readiness, until it has made 30,000 writes or live ones arrive. A longer limit would have lengthened the outage after a full stop.
+
+| on 100 slower machines, one run each | scratch writes, median | the compilers' CPU seconds in 130 s of load | late in the first three 10 s, % |
+| --- | --- | --- | --- |
+| Before | 1,500 | 26 | 81; 70; 66 |
+| After, with other changes to clients and nodes | 25,600 | 15 | 47; 28; 29 |
+
+Resident memory also grew by 2 GB in the first minute, while system calls and steal time took 0.25 core more than later. About 1.3 GB of that was row pages, so the warm-up now reserves those for a second version. That, and reads after readiness, came after this run.
+
+**What is left has no single cause.** On three local nodes, the load's first 40 s made 220 compiled methods trap, 172 times for a branch that had never been taken, and took 5.6 s of compilation after 20 s before it.
+The first were the lengths of strings and null fields, which the scratch load now has. The rest were spread over replays, history, file transfers and the real rows' shapes.

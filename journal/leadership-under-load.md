@@ -40,6 +40,21 @@ So `LeadershipSlowStart` returns one leadership, and twice as many every 2 s. A 
 
 At 0.7 of that load, with 20% of the CPUs taken, one run without the slow start had 71 late decisions at the return, and one with it had none. The second also had the [early election](one-node-failure.md#a-crashed-process), and 150 late at the crash instead of 375.
 
+A node that was only paused or cut off is warm. Its peers led its partitions for 10 s more than needed, so its steps are now 0.2 s. Those of 2 s apply for a minute after it has restarted or deferred its leaderships.
+
+## Successors
+
+The initial placement repeats around a ring, so all of a node's partitions had the same second choice. A crash or a shutdown took one peer from 20 leaderships to 40, and left the other at 20.
+The second and third choice now swap in every other round of partitions, unless leader zones rank them. On three real nodes, each survivor then won 10 elections.
+
+A survivor at 81% load also left every election to one at 79%. It now campaigns last only beside one that is 20 points less busy.
+
+## The cost of a transfer
+
+On 100 machines, a transfer refused 76 positions: about one of each client, whose route was outdated. That costs a round trip.
+A decision that arrived during the transfer fared worse. Its refusal named the old leader, so it waited for the client's next probe, up to 50 ms later.
+`HandoverQueue` now holds such writes until the old leader knows the new one. In `DecisionLatencyTest`, the slowest two decisions around a shutdown took 36 and 42 ms, instead of 64 and 78.
+
 ## Noise
 
 Twelve eight-core machines at their limit made 441 transfers in 70 s, although every loop was 80 to 97% busy. A load is a mean of half a second, so some peer was always briefly under 80% and 20 points less busy.

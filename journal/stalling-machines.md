@@ -8,7 +8,7 @@ The only rule that answered was the one for a [saturated loop](leadership-under-
 
 ## Rule
 
-`StallDetector` takes each tick's lateness, less the loop's own CPU time and 10 ms. Heartbeats carry the sum of the last 20 s.
+`StallDetector` takes each tick's lateness, less three times the loop's own CPU time and 10 ms. Heartbeats carry the sum of the last 20 s.
 
 | part | why |
 | --- | --- |
@@ -30,6 +30,26 @@ Three nodes with TLS on six cores had the nominal load with `--decide`. For 30 s
 | with it | 499; 510; 515 | 0; 0; 0 | 62; 59; 75 |
 
 On twelve machines that `--decide` overloaded, a node with 0.6 core stolen kept half of its leaderships for 40 s, since those followers had no spare capacity.
+
+## A saturated node seemed to stall
+
+The first rule subtracted the loop's CPU time only once. On 100 machines with `--decide`, it made 758 transfers in 270 s, which caused most of 713 returns. The medians of its 62 episodes:
+
+| | the node that yielded | its successors |
+| --- | --- | --- |
+| Stalls of 20 s, at the transfer; in the 20 s after it | 499; 97 ms | 64 ms after it |
+| Cores stolen, before; after | 0.16; 0.10 | 0.09 after it |
+| The loop's load before | 0.83 | |
+
+Only 8 of the 62 still met the rule afterwards. So those stalls were a backlog's waits in the run queue, and they followed the leaderships: 301 that had just moved for stalls moved on, for stalls or overload.
+
+| on 100 other machines, one run each | transfers for stalls | all transfers in the measured time | late at quiet generators; the floor, % |
+| --- | --- | --- | --- |
+| The first rule | 1,147 in 270 s of load | 1,137 | 5.6; 3.6 |
+| A threshold of 2 s instead of 0.2 | none in the measured time | 405 | 7.1; 7.8 |
+| **A loop that keeps a third of a CPU does not stall** | 0 in 270 s of load | not comparable | not comparable |
+
+The floor moved more than the late share did, so these runs show no gain or loss from those transfers. The last build differs in much else. It keeps the threshold of 0.2 s for a machine that really stops, where the transfers did pay.
 
 ## Not built
 

@@ -151,6 +151,9 @@ final class HeartbeatLink {
   boolean receiveHeartbeat(Heartbeat heartbeat, FrameStamp newStamp) {
     int ownRoundTripMillis = roundTrips.getMinMillis();
     PeerShard sender = getPeerShard(newStamp);
+    if (heartbeat.defersLeadership() || heartbeat.sequence() < sender.sequence) {
+      returns.recordUnfitPeer(newStamp.receivedNanos());
+    }
     boolean hasGap = revealsGap(heartbeat, newStamp);
     boolean hasLoss = revealsLoss(heartbeat, newStamp);
     gapCount += hasGap ? 1 : 0;

@@ -4,13 +4,18 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Returns a busy shard's leaderships to one peer in steps that double. A restarted peer has never
- * run a leader's code, and a recovered one may be slow again. See journal/leadership-under-load.md.
+ * run a leader's code, and one that was slow may be so again. For one that was only absent, short
+ * steps spread the transfers, and soon relieve this shard. See journal/leadership-under-load.md.
  */
 final class LeadershipSlowStart {
   /** Uncompiled code is about five times slower, so it carries a lower load at once. */
   private static final int MIN_LOAD_PERCENT = 20;
 
   private static final long STEP_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long SHORT_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** A peer's restart or slowness lengthens the steps for this time. */
+  private static final long CAUTION_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** After this time without a return, the steps start again. */
   private static final long RESET_NANOS = 3 * STEP_NANOS;
@@ -18,11 +23,18 @@ final class LeadershipSlowStart {
   private long firstReturnNanos;
   private long lastReturnNanos;
   private int returnCount;
+  private long cautionEndNanos = Long.MIN_VALUE;
+
+  /** Records that the peer has restarted, or defers its leaderships. */
+  void recordUnfitPeer(long nowNanos) {
+    cautionEndNanos = nowNanos + CAUTION_NANOS;
+  }
 
   boolean allowsReturn(int loadPercent, long nowNanos) {
+    long stepNanos = nowNanos < cautionEndNanos ? STEP_NANOS : SHORT_STEP_NANOS;
     return loadPercent < MIN_LOAD_PERCENT
         || hasEnded(nowNanos)
-        || returnCount < Math.scalb(1.0, (int) ((nowNanos - firstReturnNanos) / STEP_NANOS));
+        || returnCount < Math.scalb(1.0, (int) ((nowNanos - firstReturnNanos) / stepNanos));
   }
 
   void recordReturn(long nowNanos) {

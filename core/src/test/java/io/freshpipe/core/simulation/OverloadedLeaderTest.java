@@ -97,9 +97,10 @@ final class OverloadedLeaderTest {
     try (DirectedCluster test = new DirectedCluster(3, PARTITION_COUNT)) {
       test.timeline.runFor(5 * SECOND);
       setLoopLoads(test, 0.6, 0.6, 0.6);
-      test.cluster.findProcess(1).pause();
+      test.cluster.getMachines().getFirst().killProcess();
       test.timeline.runFor(2 * SECOND);
-      test.cluster.findProcess(1).resume();
+      test.cluster.getMachines().getFirst().startProcess();
+      setLoopLoads(test, 0.6);
       test.waitUntil(() -> countLeaderships(test, 1) > 0);
 
       test.timeline.runFor(SECOND);
@@ -107,6 +108,21 @@ final class OverloadedLeaderTest {
       test.timeline.runFor(4 * SECOND);
       assertThat(countLeaderships(test, 1)).isBetween(3L, 8L);
       test.timeline.runFor(6 * SECOND);
+      assertThat(countLeaderships(test, 1)).isEqualTo(20);
+    }
+  }
+
+  @Test
+  void leadershipsReturnToAPausedNodeWithinASecond() {
+    try (DirectedCluster test = new DirectedCluster(3, PARTITION_COUNT)) {
+      test.timeline.runFor(70 * SECOND);
+      setLoopLoads(test, 0.6, 0.6, 0.6);
+      test.cluster.findProcess(1).pause();
+      test.timeline.runFor(2 * SECOND);
+      test.cluster.findProcess(1).resume();
+      test.waitUntil(() -> countLeaderships(test, 1) > 0);
+
+      test.timeline.runFor(SECOND);
       assertThat(countLeaderships(test, 1)).isEqualTo(20);
     }
   }
