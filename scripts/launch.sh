@@ -33,7 +33,11 @@ launch_freshpipe() {
         export FRESHPIPE_NODE_JAVA_OPTIONS="-Xms256m -XX:SoftMaxHeapSize=256m -XX:TieredStopAtLevel=1 ${FRESHPIPE_NODE_JAVA_OPTIONS:-}"
         ;;
       # On a virtual machine, the page faults of a growing heap would take half of an import's time.
-      "backfill "* | "training-set "* | "export "*) java_options+=(-XX:+UseParallelGC -XX:MaxNewSize=1g -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders) ;;
+      "backfill "* | "training-set "* | "export "*)
+        java_options+=(-XX:+UseParallelGC -XX:MaxNewSize=1g -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders)
+        # With its default limits, the JIT compiler takes 30% of the CPU time of a million rows.
+        [[ $1 == backfill ]] || java_options+=(-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000)
+        ;;
       *) java_options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1) ;;
     esac
   fi

@@ -113,14 +113,23 @@ public final class Main {
 
   public static void main(String[] arguments) {
     AddressCache.configureLifetimes();
-    // Inspecting the other commands would add half a second to a node's restart.
-    boolean isNode = arguments.length > 0 && arguments[0].equals("node");
-    CommandLine commandLine = createCommandLine(isNode ? List.of(NodeCommand.class) : COMMANDS);
+    CommandLine commandLine = createCommandLine(selectCommands(arguments));
     try {
       System.exit(commandLine.execute(arguments));
     } catch (OutOfMemoryError e) {
       System.exit(reportFailure(e, commandLine));
     }
+  }
+
+  /** Inspecting every command takes half a second. Only help and completion need all of them. */
+  private static List<Class<?>> selectCommands(String[] arguments) {
+    for (Class<?> command : arguments.length == 0 ? List.<Class<?>>of() : COMMANDS) {
+      if (command != CompletionCommand.class
+          && command.getAnnotation(CommandLine.Command.class).name().equals(arguments[0])) {
+        return List.of(command);
+      }
+    }
+    return COMMANDS;
   }
 
   /** Returns the command tree with its error handling. Tests redirect its output. */

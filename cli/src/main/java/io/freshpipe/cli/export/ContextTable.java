@@ -102,7 +102,7 @@ final class ContextTable {
       throws IOException, SQLException {
     ScanQuery query = openTable(job, name, kind, selection);
     for (int partition = 0; partition < job.getPartitionCount(); partition++) {
-      job.queueScan(getStageName(), new ScanJob.Scan(name, partition, partition, query, _ -> true));
+      job.queueScan(getStageName(), new ScanJob.Scan(name, partition, partition, query));
     }
   }
 
@@ -138,7 +138,7 @@ final class ContextTable {
       ScanJob job, String table, ScanQuery.Kind kind, EventSelection selection, String keySelection)
       throws IOException, SQLException, InterruptedException, ExecutionException {
     ScanQuery query = openTable(job, table, kind, selection);
-    new KeyedScans(job, getStageName(), new ScanJob.Scan(table, 0, 0, query, _ -> true))
+    new KeyedScans(job, getStageName(), new ScanJob.Scan(table, 0, 0, query))
         .submitScans(keySelection);
   }
 

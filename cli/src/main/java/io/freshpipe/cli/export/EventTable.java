@@ -154,7 +154,7 @@ final class EventTable {
         job.submitScan(
             "events by " + key.entity(),
             new ScanJob.Scan(
-                tableName, partition, partition, createQuery.apply(key, partition), _ -> true));
+                tableName, partition, partition, createQuery.apply(key, partition)));
       }
     }
     job.awaitAllScans();
@@ -171,7 +171,7 @@ final class EventTable {
     ScanQuery query =
         new ScanQuery(ScanQuery.Kind.EVENTS, key.entityId(), List.of(), selection, List.of());
     new KeyedScans(
-            job, "events by " + key.entity(), new ScanJob.Scan(tableName, 0, 0, query, _ -> true))
+            job, "events by " + key.entity(), new ScanJob.Scan(tableName, 0, 0, query))
         .submitScans(keySelection);
     job.awaitAllScans();
   }

@@ -59,6 +59,7 @@ public final class ExportCommand implements Callable<Integer> {
     ExportCursor previous = since == null ? null : ExportCursor.parseText(since);
     ExportCursor cursor;
     long rowCount;
+    WorkDatabase.startLoadingLibrary();
     try (FreshpipeClient client = options.connectClient();
         ProgressLine progress = new ProgressLine(options.getErr())) {
       StreamSchema stream = client.getRoutingTable().catalog().requireStream(streamName);

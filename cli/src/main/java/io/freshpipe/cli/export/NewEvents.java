@@ -74,7 +74,7 @@ record NewEvents(ScanJob job, StreamSchema stream, ExportCursor previous, Export
       new KeyedScans(
               job,
               "earlier copies by " + key.entity(),
-              new ScanJob.Scan(table, 0, 0, query, _ -> true),
+              new ScanJob.Scan(table, 0, 0, query),
               previous::getOffset)
           .submitScans(
               "SELECT partition_%1$d, field_%2$d::VARCHAR, %3$s FROM %4$s WHERE partition_%1$d IS NOT NULL"

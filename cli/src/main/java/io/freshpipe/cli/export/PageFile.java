@@ -84,13 +84,20 @@ final class PageFile implements Closeable {
     }
   }
 
-  /** Appends the position of {@code page}, with {@code rows} in place of its own. */
-  void appendPage(String scanName, HistoryScan.Page page, List<ScanRow> rows) throws IOException {
+  /** Like the other overload, with {@code rows} in place of the page's own. */
+  int appendPage(String scanName, HistoryScan.Page page, List<ScanRow> rows) throws IOException {
+    ByteWriter encodedRows = new ByteWriter();
+    rows.forEach(row -> row.writeTo(encodedRows));
+    return appendPage(
+        scanName, new HistoryScan.Page(encodedRows.toByteArray(), page.position(), page.isLast()));
+  }
+
+  /** Appends a page with its position, and returns its row count. */
+  int appendPage(String scanName, HistoryScan.Page page) throws IOException {
+    int pageRowCount = ScanRow.countRows(page.encodedRows());
     ByteWriter body = new ByteWriter(page.encodedRows().length + 1024);
-    int start = body.beginDelimited();
-    rows.forEach(row -> row.writeTo(body));
-    body.endDelimited(start);
-    body.writeVarLong(rows.size());
+    body.writeBytes(page.encodedRows());
+    body.writeVarLong(pageRowCount);
     body.writeString(scanName);
     body.writeBytes(page.position());
     body.writeBoolean(page.isLast());
@@ -102,6 +109,7 @@ final class PageFile implements Closeable {
       file.write(body.getArray(), 0, length);
       registerEntry(body.getArray(), length);
     }
+    return pageRowCount;
   }
 
   /** Returns a page with no rows, and the position from which a scan continues. */

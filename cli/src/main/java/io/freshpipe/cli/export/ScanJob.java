@@ -27,6 +27,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.apache.commons.io.file.PathUtils;
 
 /**
@@ -35,9 +36,17 @@ import org.apache.commons.io.file.PathUtils;
  * needs.
  */
 final class ScanJob implements AutoCloseable {
-  /** A scan that {@code table} and {@code number} identify in every run of the job. */
+  /**
+   * A scan that {@code table} and {@code number} identify in every run of the job.
+   *
+   * @param isRowKept null if all rows are kept, which spares decoding them
+   */
   record Scan(
-      String table, int number, int partition, ScanQuery query, Predicate<ScanRow> isRowKept) {}
+      String table, int number, int partition, ScanQuery query, @Nullable Predicate<ScanRow> isRowKept) {
+    Scan(String table, int number, int partition, ScanQuery query) {
+      this(table, number, partition, query, null);
+    }
+  }
 
   private final FreshpipeClient client;
   private final Path directory;
@@ -258,9 +267,12 @@ final class ScanJob implements AutoCloseable {
             page.position());
     while (!page.isLast()) {
       page = pages.fetchPage();
-      List<ScanRow> rows = page.decodeRows().stream().filter(scan.isRowKept()).toList();
-      file.appendPage(name, page, rows);
-      long count = rowCount.addAndGet(rows.size());
+      Predicate<ScanRow> isRowKept = scan.isRowKept();
+      long count =
+          rowCount.addAndGet(
+              isRowKept == null
+                  ? file.appendPage(name, page)
+                  : file.appendPage(name, page, page.decodeRows().stream().filter(isRowKept).toList()));
       progress.showProgress(
           (double) scan.partition() / getPartitionCount(),
           () ->

@@ -115,6 +115,7 @@ public final class TrainingSetCommand implements Callable<Integer> {
     OutputFile output = exportOptions.createOutputFile();
     LabelReader labelReader = labelFile == null ? null : new LabelReader(labelFile, inputOptions);
     String labelVersion = labelReader == null ? "" : labelReader.describeInput();
+    WorkDatabase.startLoadingLibrary();
     try (FreshpipeClient client = options.connectClient();
         ProgressLine progress = new ProgressLine(options.getErr())) {
       Catalog catalog =

@@ -36,6 +36,20 @@ final class WorkDatabase implements AutoCloseable {
     this.connection = connection;
   }
 
+  /** Unpacks and links DuckDB's library on another thread, while the command connects. */
+  static void startLoadingLibrary() {
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            () -> {
+              try {
+                DriverManager.getConnection("jdbc:duckdb:").close();
+              } catch (SQLException | LinkageError _) {
+                // openFile reports the failure.
+              }
+            });
+  }
+
   /** Opens or creates the database. Beyond its memory limit, DuckDB uses files beside it. */
   static WorkDatabase openFile(Path file) throws SQLException {
     Properties settings = new Properties();

@@ -4,6 +4,7 @@ import io.freshpipe.core.expression.RowKeys;
 import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.feature.EarlierEventCheck;
 import io.freshpipe.core.feature.ExpiredValueCheck;
+import io.freshpipe.core.feature.GroupValues;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.serving.ComposerCompiler;
 import io.freshpipe.core.serving.EventArguments;
@@ -55,6 +56,7 @@ public final class KeyFold {
   private final List<View> views = new ArrayList<>();
   private final List<GroupFold> groups;
   private final ByteWriter groupFeatures = new ByteWriter();
+  private final GroupValues groupValues = new GroupValues(groupFeatures);
   private final ByteWriter answer = new ByteWriter();
   private KeyRows rows = new KeyRows();
   private long maxHeapBytes = Long.MAX_VALUE;
@@ -201,7 +203,7 @@ public final class KeyFold {
     byte[] rowKey =
         view.definition().groupBy().isEmpty() ? key : RowKeys.encode(key, arguments.group());
     view.composer().beginPastAnswer(arguments);
-    groupFeatures.truncate(0);
+    groupValues.clear();
     boolean isComplete = true;
     for (int index = 0; index < view.groups().size(); index++) {
       IntPredicate isFeatureUsed =
@@ -231,7 +233,7 @@ public final class KeyFold {
       return ScanRow.Answer.OVERSIZED;
     }
     answer.truncate(0);
-    view.composer().writeAnswer(groupFeatures, point.evaluatedAt(), MAX_ANSWER_BYTES, answer);
+    view.composer().writeAnswer(groupValues, point.evaluatedAt(), MAX_ANSWER_BYTES, answer);
     if (answer.getSize() > MAX_ANSWER_BYTES) {
       return ScanRow.Answer.OVERSIZED;
     }

@@ -47,6 +47,21 @@ public record ScanRow(byte[] record, long offset, long time, List<Answer> answer
     return rows;
   }
 
+  /** Returns the number of concatenated rows, without copying them. */
+  public static int countRows(byte[] bytes) {
+    int rowCount = 0;
+    for (ByteReader input = new ByteReader(bytes); input.hasRemaining(); rowCount++) {
+      input.skipBytes(input.readVarInt());
+      input.readVarLong();
+      input.readVarLong();
+      for (int answerCount = input.readVarInt(); answerCount > 0; answerCount--) {
+        input.skipBytes(input.readVarInt());
+        input.readBoolean();
+      }
+    }
+    return rowCount;
+  }
+
   private static ScanRow readFrom(ByteReader input) {
     return new ScanRow(
         input.readBytes(),
