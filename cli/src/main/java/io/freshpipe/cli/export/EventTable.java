@@ -153,8 +153,7 @@ final class EventTable {
       for (int partition = 0; partition < job.getPartitionCount(); partition++) {
         job.submitScan(
             "events by " + key.entity(),
-            new ScanJob.Scan(
-                tableName, partition, partition, createQuery.apply(key, partition)));
+            new ScanJob.Scan(tableName, partition, partition, createQuery.apply(key, partition)));
       }
     }
     job.awaitAllScans();
@@ -170,8 +169,7 @@ final class EventTable {
     }
     ScanQuery query =
         new ScanQuery(ScanQuery.Kind.EVENTS, key.entityId(), List.of(), selection, List.of());
-    new KeyedScans(
-            job, "events by " + key.entity(), new ScanJob.Scan(tableName, 0, 0, query))
+    new KeyedScans(job, "events by " + key.entity(), new ScanJob.Scan(tableName, 0, 0, query))
         .submitScans(keySelection);
     job.awaitAllScans();
   }

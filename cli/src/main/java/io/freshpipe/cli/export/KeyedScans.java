@@ -90,7 +90,9 @@ final class KeyedScans {
             .withFilter(base.filter());
     // A query has every combination of its keys and hashes, so two can share an event.
     Predicate<ScanRow> isRowKept =
-        hashes.length == 0 ? null : row -> isSelected(selected, RecordCursor.openRecord(row.record()));
+        hashes.length == 0
+            ? null
+            : row -> isSelected(selected, RecordCursor.openRecord(row.record()));
     job.submitScan(
         stage, new ScanJob.Scan(template.table(), scanCount++, partition, query, isRowKept));
   }

@@ -27,8 +27,8 @@ import java.util.SequencedMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the pages of scans in a directory beside the output, so that the same command continues an
@@ -42,7 +42,11 @@ final class ScanJob implements AutoCloseable {
    * @param isRowKept null if all rows are kept, which spares decoding them
    */
   record Scan(
-      String table, int number, int partition, ScanQuery query, @Nullable Predicate<ScanRow> isRowKept) {
+      String table,
+      int number,
+      int partition,
+      ScanQuery query,
+      @Nullable Predicate<ScanRow> isRowKept) {
     Scan(String table, int number, int partition, ScanQuery query) {
       this(table, number, partition, query, null);
     }
@@ -272,7 +276,8 @@ final class ScanJob implements AutoCloseable {
           rowCount.addAndGet(
               isRowKept == null
                   ? file.appendPage(name, page)
-                  : file.appendPage(name, page, page.decodeRows().stream().filter(isRowKept).toList()));
+                  : file.appendPage(
+                      name, page, page.decodeRows().stream().filter(isRowKept).toList()));
       progress.showProgress(
           (double) scan.partition() / getPartitionCount(),
           () ->

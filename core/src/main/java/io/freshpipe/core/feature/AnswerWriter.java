@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class AnswerWriter {
   private final ViewProgram program;
   private final BucketPage[] totals;
+  // The plans that need only a total, unless the row has extensions.
+  private final FeaturePlan.@Nullable Bucketed[] plainPlans;
   private final Value value = new Value();
   private final BucketEntries entries = new BucketEntries();
   private final BitSet incompleteFeatures = new BitSet();
@@ -33,6 +35,13 @@ final class AnswerWriter {
     this.program = program;
     totals =
         program.totals.stream().map(plan -> plan.layout().createPage()).toArray(BucketPage[]::new);
+    plainPlans = new FeaturePlan.Bucketed[program.features.size()];
+    for (int i = 0; i < plainPlans.length; i++) {
+      if (program.features.get(i) instanceof FeaturePlan.Bucketed plan
+          && plan.function() != FeatureFunction.FIRST) {
+        plainPlans[i] = plan;
+      }
+    }
   }
 
   void writeAnswer(RowState row, long time, IntPredicate isFeatureUsed, ByteWriter output) {
@@ -49,9 +58,15 @@ final class AnswerWriter {
         totals[i].resetToEmptyBucket(plan.window().computeFirstBucket(time));
       }
     }
-    for (int i = 0; i < program.features.size(); i++) {
+    boolean hasExtensions = row.mayHaveEntriesFrom(program.firstExtensionSectionIndex);
+    for (int i = 0; i < plainPlans.length; i++) {
       if (!isFeatureUsed.test(i)) {
         output.writeByte(ValueTag.NULL);
+        continue;
+      }
+      FeaturePlan.Bucketed plainPlan = plainPlans[i];
+      if (plainPlan != null && !hasExtensions) {
+        writeBucketed(i, plainPlan, output);
         continue;
       }
       ExtensionPlan extension = program.extensions.get(i);
@@ -149,7 +164,9 @@ final class AnswerWriter {
     long count = total.cells[plan.countColumn()];
     Accumulator accumulator = plan.accumulator();
     if (accumulator == null) {
-      value.setLong(count);
+      output.writeByte(ValueTag.LONG);
+      output.writeSignedVarLong(count);
+      return;
 
     } else if (plan.function() == FeatureFunction.SUM
         && accumulator instanceof LongSum sum

@@ -140,6 +140,15 @@ public final class RowState {
     return index < sectionLimit && (states[index] != ENCODED || encodedLengths[index] > 0);
   }
 
+  boolean mayHaveEntriesFrom(int firstIndex) {
+    for (int index = firstIndex; index < sectionLimit; index++) {
+      if (mayHaveEntries(index)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * Loads the sections into the CPU's cache. Each is up to six dependent objects, and here their
    * misses overlap.

@@ -1,6 +1,7 @@
 package io.freshpipe.core.feature;
 
 import io.freshpipe.protocol.catalog.FieldType;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -41,7 +42,7 @@ final class TopValues {
     }
     if (candidateCount == candidates.length) {
       // This bounds the memory of a row that is no longer read.
-      selectCandidates(streamCandidates());
+      sortCandidates();
     }
     candidates[candidateCount++] = index;
   }
@@ -52,21 +53,39 @@ final class TopValues {
       return selectFirst(IntStream.range(0, table.size), limit);
     }
     maxLimit = Math.max(maxLimit, limit);
-    List<Integer> indexes = selectCandidates(streamCandidates());
+    List<Integer> indexes = sortCandidates();
     if (indexes.size() < limit && cutCount > 0) {
       cutCount = 0;
-      indexes = selectCandidates(IntStream.range(0, table.size));
+      indexes = keepCandidates(selectFirst(IntStream.range(0, table.size), getMaxCandidateCount()));
     }
     return indexes.subList(0, Math.min(limit, indexes.size()));
   }
 
-  private IntStream streamCandidates() {
-    return Arrays.stream(candidates, 0, candidateCount).filter(this::isWithinCut).distinct();
+  /** The candidates are nearly in order from the last call, so the sort takes linear time. */
+  private List<Integer> sortCandidates() {
+    List<Integer> sorted = new ArrayList<>(candidateCount);
+    for (int i = 0; i < candidateCount; i++) {
+      if (table.counts[candidates[i]] > 0 && isWithinCut(candidates[i])) {
+        sorted.add(candidates[i]);
+      }
+    }
+    sorted.sort(this::compareEntries);
+
+    List<Integer> selected = new ArrayList<>(sorted.size());
+    for (int i = 0; i < sorted.size() && selected.size() < getMaxCandidateCount(); i++) {
+      if (i == 0 || !sorted.get(i).equals(sorted.get(i - 1))) {
+        selected.add(sorted.get(i));
+      }
+    }
+    return keepCandidates(selected);
   }
 
-  private List<Integer> selectCandidates(IntStream indexes) {
-    int maxCount = maxLimit + SPARE_CANDIDATE_COUNT;
-    List<Integer> selected = selectFirst(indexes, maxCount);
+  private int getMaxCandidateCount() {
+    return maxLimit + SPARE_CANDIDATE_COUNT;
+  }
+
+  private List<Integer> keepCandidates(List<Integer> selected) {
+    int maxCount = getMaxCandidateCount();
     if (selected.size() == maxCount) {
       cutIndex = selected.getLast();
       cutCount = table.counts[cutIndex];

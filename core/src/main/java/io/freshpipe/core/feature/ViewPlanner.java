@@ -35,6 +35,7 @@ final class ViewPlanner {
   final List<TotalPlan> totals = new ArrayList<>();
   final FeaturePlan[] features;
   final FieldType[] resultTypes;
+  final int firstExtensionSectionIndex;
   final List<ExtensionPlan> extensions = new ArrayList<>();
 
   private final ProgramCompiler compiler;
@@ -145,6 +146,7 @@ final class ViewPlanner {
         .boxed()
         .sorted(Comparator.comparingLong(i -> -Window.of(definitions.get(i)).computeMaxAge()))
         .forEachOrdered(i -> features[i] = planFeature(i, definitions.get(i)));
+    firstExtensionSectionIndex = sections.size();
     // These sections come last, so a row without extensions has no bytes for them.
     definitions.forEach(feature -> extensions.add(planExtensions(feature, view.entityId())));
   }

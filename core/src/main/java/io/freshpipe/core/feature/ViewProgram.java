@@ -57,6 +57,9 @@ public final class ViewProgram {
   /** For each section, the index of its {@link CappedValues} if it is a {@link RecentValues}. */
   final int[] cappedSectionIndexes;
 
+  /** Only updates with an {@link UpdateExtension} affect the sections from this one on. */
+  final int firstExtensionSectionIndex;
+
   /** For each section, its {@link SectionPlan#maxAge}. */
   final long[] sectionMaxAges;
 
@@ -87,6 +90,7 @@ public final class ViewProgram {
     streams = planner.createStreamPlans();
     sections = List.copyOf(planner.sections);
     answerSections = planner.planAnswerSections();
+    firstExtensionSectionIndex = planner.firstExtensionSectionIndex;
     sectionMaxAges = sections.stream().mapToLong(SectionPlan::maxAge).toArray();
     totals = List.copyOf(planner.totals);
     features = List.of(planner.features);
