@@ -28,6 +28,9 @@ public final class AdmissionController {
   /** A watermark age this far above its target is a stall. */
   private static final long STALL_EXCESS_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
+  /** On two cores at the nominal load, this leaves about the guaranteed 0.1 core. */
+  private static final double SPARE_SHARE_WITHOUT_DECISION_SLACK = 0.25;
+
   /** Delays are divided by this while there is no live request to protect. */
   private static final int NO_TRAFFIC_DIVISOR = 10;
 
@@ -104,7 +107,7 @@ public final class AdmissionController {
     double spareCpus =
         headroom.updateSpareCpus(scheduler.getClock().getCpuLoad(), meteredCpus, elapsedSeconds);
     if (!decisionSlack.updateSlack(elapsedSeconds)) {
-      spareCpus = 0;
+      spareCpus *= SPARE_SHARE_WITHOUT_DECISION_SLACK;
     }
     byteLimit.recordUsage((double) scheduler.getMeteredBytes(), elapsedSeconds);
     slackNanos =

@@ -193,8 +193,8 @@ class AdmissionControllerTest {
 
   /** Of 2,000 decisions a second, {@code slowCount} queue for 40 ms in one burst. */
   @ParameterizedTest
-  @CsvSource({"2, 1", "100, 0.1"})
-  void keepsOnlyItsGuaranteeForSecondsAfterDecisionsHaveQueued(int slowCount, double expectedRate) {
+  @CsvSource({"2, 1", "100, 0.25"})
+  void keepsAQuarterForSecondsAfterDecisionsHaveQueued(int slowCount, double expectedRate) {
     DoubleFunction<Sample> decisions =
         _ -> {
           IntStream.range(0, 20).forEach(_ -> controller.recordDecision(MILLISECOND));
