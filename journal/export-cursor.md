@@ -18,6 +18,7 @@ For the few events that lack a copy in that range, it searches their keys below 
 - **Splits.** A child continues its parent's offsets. A scan that names a former partition count is refused, so a finished export's offsets precede the split.
 - **Restores** reuse offsets. The cursor has the history id, and is refused once that is invalid.
 - **Version 1** cursors of an incremental export covered only each event's first key, so after one, only an earlier copy under that key counts as exported.
+- **Backfills** count as accepted when they are stored, and a replay changes no event.
 - **Added keys.** A rekey's copies have new offsets and old log append times, so a filter skips most of them, and the search finds the rest.
 
 ## Erasures

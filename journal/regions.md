@@ -57,7 +57,7 @@ Nine two-core nodes and three generators, `kestrel.yaml` at factor 0.5 with repl
 
 Afterwards, the first two phases of `region-faults` had a typical decision of 78 ms without east-1, and 178 failures in those 30 s, the election included. [The manual](../docs/regions.md#measured) has that run. The load and the machine differed, so this is not the change's own gain.
 
-**Tests.** `TransferWindowTest`, `RegionsTest`, the simulator's `REGIONS`, `LeaderZonesIntegrationTest`, and `scripts/mutate regions`.
+**Tests.** `TransferWindowTest`, `RegionsTest`, the simulator's `REGIONS` (with replays and backfills, and in one of seven seeds with erasures and an added key), `LeaderZonesIntegrationTest`, and `scripts/mutate regions`.
 
 ## Separate machines, after the fix
 

@@ -185,6 +185,56 @@ class EnrichedPaymentsIntegrationTest {
         .isOne();
   }
 
+  @Test
+  void importedPaymentsTrainingRowLacksALabelThatArrivedLater() throws Exception {
+    long time = System.currentTimeMillis() - Duration.ofHours(1).toMillis();
+    String rows =
+        createPayment("labeled", "imported", null)
+                .put("event_time", time - 2000)
+                .put("category", "fuel")
+            + "\n"
+            + createPayment("following", "imported", null).put("event_time", time);
+    fixture.runSuccessfully("backfill", "payments", fixture.writeFile("imported.jsonl", rows));
+    writeEvent("reversals", createReversal("label", "labeled").put("event_time", time - 1000));
+
+    assertThat(List.of("arrival", "event_time"))
+        .map(
+            order ->
+                listRows("training-set", "payments", "--view", "cards", "--order", order).stream()
+                    .filter(row -> row.path("event_id").asString().equals("following"))
+                    .map(row -> row.path("cards__reversed_fuel").asLong())
+                    .toList())
+        .containsExactly(List.of(0L), List.of(1L));
+  }
+
+  @Test
+  void newWindowlessFeatureIsIncompleteInARowWhoseEventHasExpired() throws Exception {
+    String view =
+        "views: {terms: {version: %d, entity: merchant, features: {plan: {stream: terms, function: last, value: plan}%s}}}";
+    applyFile(
+        "streams: {terms: {retention: 1d, fields: {id: string, plan: string, fee: long}, keys: {merchant: id}}}\n"
+            + view.formatted(1, ""));
+    long expiryTime = System.currentTimeMillis() + 3000;
+    ObjectNode terms =
+        JsonMapper.shared()
+            .createObjectNode()
+            .put("event_id", "t")
+            .put("id", "m")
+            .put("plan", "flat")
+            .put("fee", 3);
+    assertThat(
+            writeEvent(
+                "terms", terms.put("event_time", expiryTime - Duration.ofDays(1).toMillis())))
+        .contains("ACCEPTED");
+    await().until(() -> System.currentTimeMillis() > expiryTime + 500);
+
+    applyFile(view.formatted(2, ", fee: {stream: terms, function: last, value: fee}"));
+    fixture.runSuccessfully("promote", "terms", "2");
+
+    assertThat(fixture.readFreshResult("view", "terms", "m").path("incomplete_features"))
+        .hasToString("[\"fee\"]");
+  }
+
   /** It is last, since the erasure's batch rebuilds every view. */
   @Test
   @Order(Integer.MAX_VALUE)
@@ -274,7 +324,7 @@ class EnrichedPaymentsIntegrationTest {
   }
 
   private static List<JsonNode> listRows(String... command) throws IOException {
-    Path output = directory.resolve(command[0] + ".jsonl");
+    Path output = Files.createTempDirectory(directory, "output").resolve("rows.jsonl");
     fixture.runSuccessfully(
         Stream.concat(Stream.of(command), Stream.of("--output", output.toString()))
             .toArray(String[]::new));

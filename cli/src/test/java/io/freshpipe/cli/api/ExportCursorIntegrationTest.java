@@ -133,6 +133,23 @@ class ExportCursorIntegrationTest extends SharedClusterTest {
   }
 
   @Test
+  void backfillBetweenTwoCursorsIsExportedOnce() throws Exception {
+    createStream("imported");
+    String row =
+        "{\"event_id\": \"a\", \"event_time\": %d, \"card\": \"c\", \"device\": \"d\"}"
+            .formatted(System.currentTimeMillis() - 86_400_000);
+    String file = fixture.writeFile("imported.jsonl", row);
+    String cursor = exportEvents("imported", null);
+
+    for (int round = 0; round < 2; round++) {
+      fixture.runSuccessfully("backfill", "imported", file);
+      cursor = exportEvents("imported", cursor);
+    }
+
+    assertExportedOnce("imported", "a");
+  }
+
+  @Test
   void partialWriteThatIsResentWithANewTimeIsNotRepeated() throws Exception {
     createStream("resent");
     long time = System.currentTimeMillis() - 60_000;

@@ -102,13 +102,45 @@ class TestCommandTest {
             Map.of("a", true, "b", false, "c", "007", "d", "0x1F", "e", 1.5, "f", "NULL"));
   }
 
+  @Test
+  void takesLookedUpAndCopiedFieldsFromItsInput() throws IOException {
+    String pipeline =
+        """
+        tables: {shops: {key: id, fields: {id: string, category: string}}}
+        streams:
+          payments:
+            retention: 1d
+            fields: {card: long, shop: string, category: string}
+            keys: {card: card}
+            lookups: {category: {table: shops, key: shop, field: category}}
+          refunds: {retention: 1d, fields: {card: long, category: string}, keys: {card: card}, reference: {stream: payments, key: card, fields: {category: category}}}
+        views:
+          cards: {version: 1, entity: card, features: {paid: {stream: payments, function: last, value: category}, refunded: {stream: refunds, function: last, value: category}}}
+        """;
+    String cases =
+        """
+        cases:
+          - name: own values
+            events:
+              payments: [{event_time: 2020-01-05T10:00:00Z, card: 7, shop: a, category: fuel}]
+              refunds: [{event_time: 2020-01-05T10:01:00Z, card: 7, category: hotel}]
+            reads: [{view: cards, key: 7, evaluated_at: 2020-01-05T11:00:00Z, expected: {paid: fuel, refunded: hotel}}]
+        """;
+
+    assertThat(runCases(pipeline, cases)).as("%s", output).isZero();
+  }
+
   private int runCases(String cases) throws IOException {
+    return runCases(PIPELINE, cases);
+  }
+
+  private int runCases(String pipeline, String cases) throws IOException {
     return Main.createCommandLine()
         .setOut(new PrintWriter(output, true))
         .setErr(new PrintWriter(output, true))
         .execute(
             "test",
-            Files.writeString(directory.resolve("pipeline.yaml"), "\uFEFF" + PIPELINE).toString(),
+            Files.writeString(directory.resolve("pipeline.yaml"), "\uFEFF" + pipeline).toString(),
             Files.writeString(directory.resolve("cases.yaml"), cases).toString());
   }
 }

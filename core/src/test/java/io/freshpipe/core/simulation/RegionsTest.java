@@ -13,6 +13,7 @@ import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterStatus;
@@ -20,6 +21,8 @@ import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.runtime.FeatureLevels;
+import io.freshpipe.core.runtime.ObjectStorage;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +82,49 @@ final class RegionsTest {
       waitForLeaders(zones.getFirst());
 
       assertNoElectionWithin(20 * SECOND);
+    }
+  }
+
+  @Test
+  void splitKeepsEveryPartitionInEachRegionAndItsLeaderInTheFirst() {
+    SimulatedClient client = connectClient(EAST_1);
+    assertThat(writePayments(client, 100)).allMatch(WriteResult::isAcknowledged);
+
+    nodes.runCommand(1, new AdminCommand.SplitPartitions(2 * PARTITION_COUNT));
+
+    nodes.waitUntil(
+        () -> nodes.cluster.getNewestMetadata().getSplit().parentCount() == 2 * PARTITION_COUNT);
+    nodes.waitUntil(() -> countLeaders(EAST_1) == GROUP_COUNT + PARTITION_COUNT);
+    assertThat(nodes.cluster.getNewestMetadata().partitions())
+        .allSatisfy(
+            placement ->
+                assertThat(placement.target())
+                    .map(Regions::getZone)
+                    .containsExactlyInAnyOrderElementsOf(Regions.ZONES));
+    assertThat(IntStream.rangeClosed(1, 100))
+        .allSatisfy(
+            number ->
+                assertThat(
+                        nodes
+                            .readKey(client, readCard(number))
+                            .features()
+                            .getValue("payment_count"))
+                    .isEqualTo(1L));
+  }
+
+  @Test
+  void restoreOntoOtherNodesClearsTheOrder() throws IOException {
+    ObjectStorage storage = StoreFixture.createStorage(false);
+    try (StoreFixture original = new StoreFixture(1, 3, storage, null)) {
+      original.test.runCommand(1, new AdminCommand.SetLeaderZones(List.of("zone")));
+      original.runSeconds(100);
+    }
+    RestorePoint point =
+        new SlowStore(storage.store(), () -> {}).openRepository().readRestorePoint("latest");
+    assertThat(point.metadata().leaderZones()).containsExactly("zone");
+
+    try (StoreFixture restored = new StoreFixture(2, 3, storage, point)) {
+      assertThat(restored.test.cluster.getNewestMetadata().leaderZones()).isEmpty();
     }
   }
 

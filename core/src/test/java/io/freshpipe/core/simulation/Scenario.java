@@ -124,7 +124,8 @@ enum Scenario {
           SPLIT_WITH_OBJECT_STORE,
           FAILURE_AT_SPLIT_START,
           INTERRUPTED_SWITCH,
-          RECOVERY_DURING_SPLIT ->
+          RECOVERY_DURING_SPLIT,
+          REGIONS ->
           seed % 7 == 1;
       default -> false;
     };
