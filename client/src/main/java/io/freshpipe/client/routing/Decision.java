@@ -65,6 +65,7 @@ final class Decision {
   private long orderDeadline = Long.MAX_VALUE;
   private @Nullable SharedReads sharedReads;
   private boolean hadPartialAnswer;
+  private HistoryId positionHistoryId = HistoryId.INITIAL;
   private boolean isStarted;
   private @Nullable ClockReadings lastReadings;
 
@@ -203,6 +204,11 @@ final class Decision {
     if (table != null && hasCompleteKey()) {
       historyId = table.history().getCurrentId();
       isSessionReset = session.takeUnreportedReset();
+    }
+    if (write != null) {
+      // The acknowledged offsets are void under another history id.
+      positionHistoryId = write.isStarted() ? positionHistoryId : historyId;
+      write.setResumesPositions(write.isStarted() && historyId.equals(positionHistoryId));
     }
     shedReason = write != null && write.isStarted() ? null : findShedReason();
     areReadsShed =
@@ -384,13 +390,10 @@ final class Decision {
     boolean isPartial =
         sharedReads != null
             && sharedReads.hasPartialAnswer(pendingReadsByIndex, context.scheduler().getNow());
-    hadPartialAnswer |= isPartial;
-    if (pendingReads.isEmpty()
-        || (!isPartial
-            && historyId.equals(context.routing().getTable().history().getCurrentId())
-            && historyId.equals(session.getHistoryId()))) {
+    if (pendingReads.isEmpty() || (!isPartial && isHistoryCurrent())) {
       return false;
     }
+    hadPartialAnswer |= isPartial;
     pendingReads.forEach(PendingRead::cancel);
     pendingReads.clear();
     Arrays.fill(pendingReadsByIndex, null);
@@ -399,6 +402,11 @@ final class Decision {
     orderedCall.setResults(List.of(), /* newIsSettled= */ false);
     start();
     return true;
+  }
+
+  private boolean isHistoryCurrent() {
+    return historyId.equals(context.routing().getTable().history().getCurrentId())
+        && historyId.equals(session.getHistoryId());
   }
 
   private void deliverOrSendReads() {

@@ -59,6 +59,7 @@ final class DecisionWrite implements RecordListener, KeyListener {
   private long recordsChangedAt = Scheduler.DISTANT_PAST;
   private boolean hasSessionFallback;
   private boolean isOverdue;
+  private boolean resumesPositions;
   private boolean isAcknowledgmentWithdrawn;
   private long deadline = Long.MAX_VALUE;
   private List<KeyRecord> records = List.of();
@@ -322,7 +323,8 @@ final class DecisionWrite implements RecordListener, KeyListener {
       read.setEventRecord(readRecord);
       boolean isWritten = event.hasRecord(entity) && !isStarted();
       read.requireEventConsistency(isWritten);
-      if (isWritten && !isShed) {
+      PositionRead previous = resumesPositions ? findPositionRead(entity) : null;
+      if (previous != null || (isWritten && !isShed)) {
         String eventId =
             new String(
                 record.bytes(),
@@ -332,12 +334,28 @@ final class DecisionWrite implements RecordListener, KeyListener {
         Session.DecisionRecord identity =
             new Session.DecisionRecord(
                 cursor.getStreamId(), cursor.getEntityId(), storedKey, eventId);
-        positionReads.add(
-            new EntityRead(entity, read.createPositionRead(identity, isRetry, readDeadline)));
+        PositionRead position = read.createPositionRead(identity, isRetry, readDeadline);
+        positionReads.add(new EntityRead(entity, position));
+        if (previous != null) {
+          position.resumeFrom(previous);
+        }
       }
     } else if (!records.isEmpty()) {
       read.setEventRecord(new EventRecord(records.get(0)));
     }
+  }
+
+  /** Sets whether later reads continue the positions of the cancelled ones. */
+  void setResumesPositions(boolean newResumesPositions) {
+    resumesPositions = newResumesPositions;
+  }
+
+  private @Nullable PositionRead findPositionRead(String entity) {
+    return positionReads.stream()
+        .filter(each -> each.entity().equals(entity))
+        .map(EntityRead::read)
+        .findFirst()
+        .orElse(null);
   }
 
   boolean isStarted() {
@@ -438,7 +456,7 @@ final class DecisionWrite implements RecordListener, KeyListener {
 
   void failUnsentEvent(WriteStatus status, String reason) {
     result = WriteResult.createFailure(status, "the event was not sent: " + reason);
-    positionReads.forEach(each -> each.read().endAttempts());
+    positionReads.forEach(each -> each.read().abandonPosition());
   }
 
   /** Returns when the decision ends. */
@@ -564,12 +582,12 @@ final class DecisionWrite implements RecordListener, KeyListener {
     }
     forEachRead(
         entity,
-        isOwnCopy || isRetry ? read -> read.onAcknowledged(offset) : PositionRead::endAttempts);
+        isOwnCopy || isRetry ? read -> read.onAcknowledged(offset) : PositionRead::abandonPosition);
   }
 
   @Override
   public void onFailed(String entity) {
-    forEachRead(entity, PositionRead::endAttempts);
+    forEachRead(entity, PositionRead::abandonPosition);
   }
 
   private void markReadsOverdue() {

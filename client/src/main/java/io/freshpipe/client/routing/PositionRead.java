@@ -49,6 +49,9 @@ final class PositionRead {
   private boolean isCancelled;
   private boolean isAppended;
   private boolean isOverdue;
+  // Whether the write has shown that there is no position.
+  private boolean isAbandoned;
+  private boolean isResumed;
   private long overdueAt;
   // What the session had observed when the event was first sent.
   private long firstSendOffset;
@@ -230,6 +233,25 @@ final class PositionRead {
     }
   }
 
+  /** Takes over what a cancelled read of the same record knows of the write. */
+  void resumeFrom(PositionRead previous) {
+    isResumed = true;
+    firstSendOffset = previous.firstSendOffset;
+    isAppended = previous.isAppended;
+    isOverdue = previous.isOverdue;
+    recordFirstSend(context.scheduler().getNow());
+    if (previous.isAbandoned) {
+      abandonPosition();
+    } else if (previous.acknowledgedOffset != NO_OFFSET) {
+      onAcknowledged(previous.acknowledgedOffset);
+    }
+  }
+
+  void abandonPosition() {
+    isAbandoned = true;
+    endAttempts();
+  }
+
   void endAttempts() {
     hasEnded = true;
     timer.cancel();
@@ -292,7 +314,9 @@ final class PositionRead {
   /** Returns the share of the budget that an attempt on one of {@code candidates} may use. */
   private double computeShare(List<Integer> candidates, long now) {
     long overdueNanos = now - acknowledgedAt - PendingRead.OVERDUE_DELAY_NANOS;
-    if (shedError != null
+    if (isResumed && sendCount + hedgeCount == 0) {
+      return AttemptBudget.UNLIMITED_SHARE;
+    } else if (shedError != null
         || hedgeCount >= context.routing().getReplicas(read.getPartition()).size()) {
       return AttemptBudget.RETRY_SHARE;
     } else if (overdueNanos < 0 && expectsAnswer(now)) {

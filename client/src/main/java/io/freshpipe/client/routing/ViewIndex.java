@@ -17,6 +17,8 @@ final class ViewIndex {
   /** A finer resolution lets a row grow large. */
   private static final int MAX_SHAREABLE_BUCKET_COUNT = 64;
 
+  private static final int MAX_SHAREABLE_LIST_LENGTH = 16;
+
   private final Catalog catalog;
   private final Map<String, ViewEntry> activeViewsByName = new HashMap<>();
   private final Map<Integer, ViewEntry> viewsById = new HashMap<>();
@@ -69,6 +71,7 @@ final class ViewIndex {
                 feature ->
                     feature.function() != FeatureFunction.TOP_K
                         && feature.function() != FeatureFunction.QUANTILE
+                        && feature.limit() <= MAX_SHAREABLE_LIST_LENGTH
                         && feature.windowMillis() / MAX_SHAREABLE_BUCKET_COUNT
                             <= feature.resolutionMillis());
   }

@@ -3,8 +3,11 @@ package io.freshpipe.client.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.Fixtures;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadOptions;
+import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.ViewDefinition;
@@ -14,6 +17,7 @@ import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.RoutingTable;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 /** The fake nodes ignore a read's other views, as those of release 0.4.0 do. */
@@ -40,6 +44,26 @@ class IgnoredSharedReadTest {
     assertThat(cluster.nodes.stream().flatMap(node -> node.reads.stream()))
         .filteredOn(read -> !read.arguments().otherViews().isEmpty())
         .hasSize(1);
+  }
+
+  @Test
+  void separateReadsKeepThePositionOfTheWrite() {
+    cluster.table = createTable();
+    cluster.awaitDecision(1000);
+    cluster.runFor(200);
+    EncodedEvent event =
+        cluster
+            .core
+            .getEncoder()
+            .encode("payments", Fixtures.createEvent("e2"), OptionalLong.empty());
+    List<KeyRead> reads = Collections.nCopies(8, KeyRead.ofEvent("cards"));
+
+    DecisionContext decision =
+        cluster.awaitResult(
+            1000,
+            callback -> cluster.core.decide(event, false, reads, ReadOptions.DEFAULT, callback));
+
+    assertThat(decision.results()).hasSize(8).allMatch(ReadResult::beforeWrite);
   }
 
   /** Returns a table whose view has the default resolution. */

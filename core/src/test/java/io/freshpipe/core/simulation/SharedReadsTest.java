@@ -11,6 +11,7 @@ import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.ReadArguments;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -93,19 +94,7 @@ class SharedReadsTest {
 
   @Test
   void everyViewHasThePositionBeforeTheWrite() {
-    List<KeyRead> reads = VIEWS.stream().map(KeyRead::ofEvent).toList();
-
-    DecisionContext decision =
-        awaitDecision(
-            callback ->
-                client
-                    .getCore()
-                    .decide(
-                        client.encodePayment(createPayment("c", 99)),
-                        false,
-                        reads,
-                        LATEST,
-                        callback));
+    DecisionContext decision = decideOnPayment();
 
     assertThat(decision.results()).allMatch(result -> result.beforeWrite() && result.offset() == 2);
     assertThat(decision.results()).map(ReadResult::view).isEqualTo(VIEWS);
@@ -116,12 +105,30 @@ class SharedReadsTest {
   @ValueSource(ints = {0, 4})
   void droppedViewIsRefusedAlone(int droppedIndex) {
     readViews(listActiveReads());
-    nodes.runCommand(1, new AdminCommand.DropView(VIEWS.get(droppedIndex)));
+    runCommandUnseenByClient(new AdminCommand.DropView(VIEWS.get(droppedIndex)));
 
     List<ReadResult> results = readViews(listActiveReads());
 
     assertThat(results.get(droppedIndex).cause()).isEqualTo(ReadCause.UNKNOWN_VIEW);
     assertThat(results).filteredOn(result -> result.status() == ReadStatus.FRESH).hasSize(9);
+  }
+
+  /** The new version needs the event's fields, so the node answers no view with the others. */
+  @Test
+  void separateReadsAfterAPartialAnswerKeepThePosition() {
+    nodes.applyPipeline(
+        1,
+        """
+        views: {view_4: {version: 2, entity: card, request: {amount: long}, features: {
+          count: {stream: payments, function: count, window: 1h}}}}""");
+    nodes.waitUntilReady("view_4", 2);
+    readViews(listActiveReads());
+    runCommandUnseenByClient(new AdminCommand.Promote("view_4", 2, true));
+
+    List<ReadResult> results = decideOnPayment().results();
+
+    assertThat(results).allMatch(result -> result.beforeWrite() && result.offset() == 2);
+    assertThat(results.get(4).version()).isEqualTo(2);
   }
 
   @Test
@@ -133,6 +140,28 @@ class SharedReadsTest {
     Response.Context answer = (Response.Context) nodes.sendRequest(1, read);
 
     assertThat(ViewAnswers.tryReadViews(answer.features())).isEmpty();
+  }
+
+  private DecisionContext decideOnPayment() {
+    List<KeyRead> reads = VIEWS.stream().map(KeyRead::ofEvent).toList();
+    return awaitDecision(
+        callback ->
+            client
+                .getCore()
+                .decide(
+                    client.encodePayment(createPayment("c", 99)), false, reads, LATEST, callback));
+  }
+
+  /** Returns once the nodes have the command's catalog, and before the client has it. */
+  private void runCommandUnseenByClient(AdminCommand command) {
+    // The client may still be fetching the table of an earlier command.
+    nodes.timeline.runFor(200 * Timeline.MILLISECOND);
+    Catalog previous = nodes.cluster.getNewestMetadata().catalog();
+    Catalog clientCatalog = client.getCore().getRoutingTable().catalog();
+    nodes.cluster.sendAdminCommand(nodes.cluster.getMachines().getFirst(), command, _ -> {});
+    nodes.waitUntil(() -> !nodes.cluster.getNewestMetadata().catalog().equals(previous));
+    nodes.timeline.runFor(30 * Timeline.MILLISECOND);
+    assertThat(client.getCore().getRoutingTable().catalog()).isEqualTo(clientCatalog);
   }
 
   private long countGroups() {
