@@ -232,6 +232,7 @@ public final class NodeServer {
                     .build());
     loop.execute(() -> node.startRekeyWorker(copier, RekeyWorker.DEFAULT_RANGE_OFFSETS));
     new WalRepairMonitor(damageMarker, node, loop, fileLoops).startPolling();
+    heapSizer.setIdBytes(node.getHeapBudget().getAccount(HeapShare.RECENT_IDS)::getUsedBytes);
     WarmUp warmUp =
         new WarmUp(
             this::sampleWarmUp,

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,12 @@ public final class HeapSizer implements Runnable {
   /** A busy node allocates faster than pages can be touched, so the margin grows with the heap. */
   private static final double TOUCHED_PER_COMMITTED_BYTE = 1.5;
 
+  /**
+   * Recent ids are large arrays without references, so they add little to a collection, and need
+   * headroom only for their own expiry. This share of them gets none (journal/record-cost.md).
+   */
+  private static final double FIXED_SHARE_OF_IDS = 0.8;
+
   private final HotSpotDiagnosticMXBean options =
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
   private final List<GarbageCollectorMXBean> collectors =
@@ -41,6 +48,7 @@ public final class HeapSizer implements Runnable {
   private final long initialLimitBytes;
   private long limitBytes;
   private volatile long minTouchedBytes;
+  private volatile LongSupplier idBytes = () -> 0;
 
   /** Starts with the larger of {@code minLimitBytes} and most of the initial heap size. */
   public HeapSizer(long minLimitBytes) {
@@ -54,11 +62,24 @@ public final class HeapSizer implements Runnable {
     }
   }
 
-  /** Returns the limit after a collection that left {@code liveBytes}. It never falls. */
-  static long computeLimit(long limitBytes, long liveBytes) {
-    return liveBytes * MIN_HEAP_PER_LIVE_BYTE <= limitBytes
+  /**
+   * Returns the limit after a collection that left {@code liveBytes}, of which {@code fixedBytes}
+   * need no headroom. It never falls.
+   */
+  static long computeLimit(long limitBytes, long liveBytes, long fixedBytes) {
+    return scaleBytes(liveBytes, fixedBytes, MIN_HEAP_PER_LIVE_BYTE) <= limitBytes
         ? limitBytes
-        : (long) (liveBytes * HEAP_PER_LIVE_BYTE);
+        : scaleBytes(liveBytes, fixedBytes, HEAP_PER_LIVE_BYTE);
+  }
+
+  /** Multiplies the part of {@code byteCount} that is above {@code fixedBytes}. */
+  private static long scaleBytes(long byteCount, long fixedBytes, double factor) {
+    return fixedBytes + (long) ((byteCount - fixedBytes) * factor);
+  }
+
+  /** Sets the source of the recent ids' size, which this sizer's thread calls. */
+  public void setIdBytes(LongSupplier newIdBytes) {
+    idBytes = newIdBytes;
   }
 
   /**
@@ -85,22 +106,23 @@ public final class HeapSizer implements Runnable {
                         .mapToLong(MemoryUsage::getUsed)
                         .sum())
             .orElse(0L);
-    limitBytes = Math.min(computeLimit(limitBytes, liveBytes), Runtime.getRuntime().maxMemory());
+    long fixedBytes = (long) (FIXED_SHARE_OF_IDS * Math.min(idBytes.getAsLong(), liveBytes));
+    limitBytes = Math.min(computeLimit(limitBytes, liveBytes, fixedBytes), Runtime.getRuntime().maxMemory());
     long softLimitBytes = limitBytes;
     if (heapFile != null) {
       // The heap would fill a higher limit at once, and every allocation would wait for new pages.
-      long touchedLimitBytes = (long) (touchNextPages(heapFile) * LIMIT_PER_TOUCHED_BYTE);
+      long touchedLimitBytes = scaleBytes(touchNextPages(heapFile, fixedBytes), fixedBytes, LIMIT_PER_TOUCHED_BYTE);
       softLimitBytes = Math.min(limitBytes, Math.max(initialLimitBytes, touchedLimitBytes));
     }
     options.setVMOption("SoftMaxHeapSize", Long.toString(softLimitBytes));
   }
 
   /** Returns the size up to which the heap now has no untouched page. It may exceed the maximum. */
-  private long touchNextPages(HeapFile heapFile) {
+  private long touchNextPages(HeapFile heapFile, long fixedBytes) {
     long byteCount =
         Math.max(
             minTouchedBytes,
-            (long) (Runtime.getRuntime().totalMemory() * TOUCHED_PER_COMMITTED_BYTE));
+            scaleBytes(Runtime.getRuntime().totalMemory(), fixedBytes, TOUCHED_PER_COMMITTED_BYTE));
     try {
       heapFile.touchPages(Math.min(byteCount, Runtime.getRuntime().maxMemory()));
       return byteCount;
