@@ -73,3 +73,23 @@ Most of these ran on the nodes of one cluster, so that all had the same host. A 
 
 **Both targets are missed.** With four [shards](shards.md#half-of-the-cpus), 21 cores hold factor 24 on 12.9. On six cores, factor 9 saturated the loops, with huge pages and before the cheaper copies and reads.
 The last runs at factors 7, 8 and 10 lost over 1,000 s of CPU time to the host, so they show nothing. Factor 10 needs a loop that is about a third cheaper, and reads and folds are 62% of it.
+
+## The heap at factor 33.4
+
+Recent ids take 2.1 GiB of each node's heap at the whole of Kestrel Pay. `HeapSizer` gave them the
+same headroom as all other live data, so the heap grew by 4 GiB more while the load ran, and new
+pages had to be touched. They are arrays without references, so four fifths of them now get none.
+
+Two runs of each on the bench box, 70 s of warm-up and 20 s measured, nodes on 21 CPUs:
+
+| | Resident GiB for each node | Late decisions | Context age p99.9 | Cores |
+| --- | --- | --- | --- | --- |
+| Before | 7.3 to 9.9 | 61,852 and 82,167 | infinite | 15.5 and 15.4 |
+| After | 6.7 to 7.1 | 0 and 0 | 122 and 84 ms | 15.8 and 15.8 |
+
+Two runs don't prove the cause of the late decisions: the host delayed the second run "before", and
+an earlier run without the change had none. Of the 15.8 cores, shard loops take 8.3, replays 2.5,
+seals and merges 2.0, connections 1.0, the collector 0.5 and the WAL 0.4. The target is 14.
+
+**Tried and reverted:** a `RecordCursor` that decodes all fields in one pass. Reading every field
+fell from 42 to 35 ns, but reading only the header rose from 7.7 to 9.0 ns, and most callers do that.

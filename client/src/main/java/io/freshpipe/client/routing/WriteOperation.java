@@ -74,6 +74,9 @@ final class WriteOperation {
     // Why the listener forbids the write, while the record waits for the event's other keys.
     private @Nullable String catalogError;
     private EncodedEvent.KeyRecord record;
+    // Those of record, which has left the CPU's cache by the time that a long queue is sent.
+    private final String entity;
+    private byte[] bytes;
     // The event that has the record, and the last metadata version that it was checked against.
     private EncodedEvent event;
     private long metadataVersion;
@@ -91,6 +94,8 @@ final class WriteOperation {
     private PendingRecord(int eventIndex, EncodedEvent.KeyRecord record, long metadataVersion) {
       this.eventIndex = eventIndex;
       this.record = record;
+      entity = record.entity();
+      bytes = record.bytes();
       this.metadataVersion = metadataVersion;
       event = events.get(eventIndex);
     }
@@ -184,7 +189,7 @@ final class WriteOperation {
       if (catalog.findStream(openCursor().getStreamId()) == null) {
         // All of the stream's records in this call fail alike, and other streams' go on.
         error = reason;
-        recordListener.onFailed(record.entity());
+        recordListener.onFailed(entity);
         countResolvedRecord();
       } else {
         fail(reason, false);
@@ -201,11 +206,12 @@ final class WriteOperation {
           listAddedRecords(events.get(eventIndex), newEvent);
       for (EncodedEvent.KeyRecord newRecord : newEvent.getRecords()) {
         if (addedRecords != null
-            && newRecord.entity().equals(record.entity())
+            && newRecord.entity().equals(entity)
             && newRecord.partition() == record.computePartition(newRecord.partitionCount())) {
           replaceEvent(eventIndex, newEvent);
           event = newEvent;
           record = newRecord;
+          bytes = newRecord.bytes();
           addedRecords.forEach(added -> addedSink.accept(addRecord(added)));
           return;
         }
@@ -236,14 +242,13 @@ final class WriteOperation {
     }
 
     private RecordCursor openCursor() {
-      return RecordCursor.openRecord(record.bytes());
+      return RecordCursor.openRecord(bytes);
     }
 
     private EntityKey readKey() {
       RecordCursor cursor = openCursor();
       return new EntityKey(
-          record.entity(),
-          ByteBuffer.wrap(record.bytes(), cursor.getKeyStart(), cursor.getKeyLength()));
+          entity, ByteBuffer.wrap(bytes, cursor.getKeyStart(), cursor.getKeyLength()));
     }
 
     /** Records that an attempt of an earlier batch may still commit. */
@@ -261,7 +266,7 @@ final class WriteOperation {
     }
 
     byte[] getBytes() {
-      return record.bytes();
+      return bytes;
     }
 
     /** Returns whether the caller already has its result, so that the record need not be sent. */
@@ -278,7 +283,7 @@ final class WriteOperation {
     }
 
     void prepareSend(int nodeId) {
-      recordListener.onSend(record.entity(), nodeId);
+      recordListener.onSend(entity, nodeId);
     }
 
     boolean isSettled() {
@@ -293,7 +298,7 @@ final class WriteOperation {
         HistoryId attemptId) {
       KeyListener listener = options.keyListener();
       if (listener != null && !isComplete) {
-        listener.onKeyAcknowledged(eventIndex, record.entity());
+        listener.onKeyAcknowledged(eventIndex, entity);
       }
       isAcknowledged = true;
       lastAcknowledgedId = attemptId;
@@ -303,10 +308,10 @@ final class WriteOperation {
       historyId = attemptId;
       outcome = newOutcome;
       if (outcome == RecordOutcome.APPENDED) {
-        recordListener.onAppended(record.entity());
+        recordListener.onAppended(entity);
       }
       recordListener.onAcknowledged(
-          record.entity(),
+          entity,
           offset,
           outcome.isAdded() || (hasAmbiguousAttempt && outcome != RecordOutcome.CONFLICT));
       countResolvedRecord();
@@ -315,7 +320,7 @@ final class WriteOperation {
     void fail(String reason, boolean neverApplied) {
       error = reason;
       isNeverApplied = neverApplied && !hasAmbiguousAttempt;
-      recordListener.onFailed(record.entity());
+      recordListener.onFailed(entity);
       if (!neverApplied) {
         firstFailedRecords.merge(
             readKey(),
@@ -640,7 +645,7 @@ final class WriteOperation {
         return WriteResult.createFailure(
             isRejected ? WriteStatus.REJECTED : WriteStatus.UNKNOWN, record.error);
       }
-      entities[i] = record.record.entity();
+      entities[i] = record.entity;
       offsets[i] = record.eventOffset;
       sourceTime = Math.max(sourceTime, record.sourceTime);
       isDuplicate |= record.outcome != RecordOutcome.APPENDED;

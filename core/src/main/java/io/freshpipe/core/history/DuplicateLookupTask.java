@@ -60,6 +60,26 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
     cursor.reset(query.records(), 0, query.records().length);
   }
 
+  /** Returns false if no candidate can have a copy with an event time up to {@code maxTime}. */
+  static boolean needsSearch(DuplicateQuery query, long maxTime) {
+    RecordCursor record = new RecordCursor();
+    record.reset(query.records(), 0, query.records().length);
+    for (int index = 0; index < query.candidates().length(); index++) {
+      if (!record.next() || needsProbe(query, record, index, maxTime)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean needsProbe(
+      DuplicateQuery query, RecordCursor record, int index, long maxTime) {
+    return query.candidates().get(index)
+        && EventProbe.computeMinSearchTime(
+                record.getTimeMillis(), query.sendTimes().applyAsLong(index))
+            <= maxTime;
+  }
+
   /** See {@link SegmentFile#forbidStoreReads}. */
   void forbidStoreReads() {
     mayReadStore = false;
@@ -100,17 +120,13 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
   }
 
   private void collectProbes() {
-    // Most records of a sorted import are later than all of history.
     long maxStoredTime = Math.max(maxMissingEventTime, snapshot.getCoverage().getMaxEventTime());
     int endIndex = Math.min(candidates.length(), recordIndex + RECORDS_PER_SLICE);
     for (; recordIndex < endIndex; recordIndex++) {
       if (!cursor.next()) {
         throw new MalformedDataException("a candidate exceeds the record count " + recordIndex);
       }
-      if (candidates.get(recordIndex)
-          && EventProbe.computeMinSearchTime(
-                  cursor.getTimeMillis(), query.sendTimes().applyAsLong(recordIndex))
-              <= maxStoredTime) {
+      if (needsProbe(query, cursor, recordIndex, maxStoredTime)) {
         long id = SegmentFormat.computeSectionId(cursor.getStreamId(), cursor.getEntityId());
         EventProbe probe = new EventProbe(cursor, recordIndex, query);
         probesBySection.computeIfAbsent(id, _ -> new ArrayList<>()).add(probe);

@@ -308,7 +308,15 @@ public final class PartitionHistory {
       BooleanSupplier tryUseStore,
       Consumer<Map<Integer, StoredCopy>> onResult,
       Consumer<Exception> onFailure) {
-    long maxMissingTime = segments.refreshCoverage().getMaxMissingEventTime(sealedOffset);
+    Coverage coverage = segments.refreshCoverage();
+    long maxMissingTime = coverage.getMaxMissingEventTime(sealedOffset);
+    // Most writes of a sorted import are later than all of history, and need no worker.
+    if (workClass == WorkClass.REPLAY
+        && !DuplicateLookupTask.needsSearch(
+            query, Math.max(maxMissingTime, coverage.getMaxEventTime()))) {
+      onResult.accept(Map.of());
+      return;
+    }
     // The timings of other workers are no measure of the disk.
     SlowReadMeter meter =
         workClass == WorkClass.LIVE ? resources.createSlowReadMeter(runtime.clock()) : null;

@@ -104,7 +104,7 @@ final class RecentIds {
   private boolean readsLaggedFlag;
   private long minCopyLogAppendTime;
   private long maxOffset;
-  private long maxBackfillTime = Long.MIN_VALUE;
+  private long maxWholeSecondRowTime = Long.MIN_VALUE;
   // The range of the backfill rows that are not on a whole second.
   private long minFractionalRowTime = Long.MAX_VALUE;
   private long maxFractionalRowTime = Long.MIN_VALUE;
@@ -202,8 +202,11 @@ final class RecentIds {
       selectIdentity(ids, i);
       selectSlotHash(ids.getEventTime(i), /* isLive= */ false);
       backfillIndex.prefetchEntries(slotHashHigh);
-      selectSlotHash(RecordTimes.computeMinCopyTime(ids.getEventTime(i)), /* isLive= */ false);
-      backfillIndex.prefetchEntries(slotHashHigh);
+      long secondStart = RecordTimes.computeMinCopyTime(ids.getEventTime(i));
+      if (secondStart <= maxWholeSecondRowTime) {
+        selectSlotHash(secondStart, /* isLive= */ false);
+        backfillIndex.prefetchEntries(slotHashHigh);
+      }
     }
   }
 
@@ -420,7 +423,7 @@ final class RecentIds {
       selectRetrySlotHash(time);
       copy = probeSlots(copy, eventTime, isLive, nowMillis);
     }
-    if (secondStart <= maxBackfillTime) {
+    if (secondStart <= maxWholeSecondRowTime) {
       selectSlotHash(secondStart, /* isLive= */ false);
       copy = probeSlots(copy, eventTime, isLive, nowMillis);
     }
@@ -611,8 +614,9 @@ final class RecentIds {
             | ((int) seconds & SECONDS_MASK),
         (int) (sendTime / 1000));
     if (!isLive) {
-      maxBackfillTime = Math.max(maxBackfillTime, eventTime);
-      if (eventTime != RecordTimes.computeMinCopyTime(eventTime)) {
+      if (eventTime == RecordTimes.computeMinCopyTime(eventTime)) {
+        maxWholeSecondRowTime = Math.max(maxWholeSecondRowTime, eventTime);
+      } else {
         minFractionalRowTime = Math.min(minFractionalRowTime, eventTime);
         maxFractionalRowTime = Math.max(maxFractionalRowTime, eventTime);
       }

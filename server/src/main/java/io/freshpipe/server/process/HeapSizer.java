@@ -107,11 +107,13 @@ public final class HeapSizer implements Runnable {
                         .sum())
             .orElse(0L);
     long fixedBytes = (long) (FIXED_SHARE_OF_IDS * Math.min(idBytes.getAsLong(), liveBytes));
-    limitBytes = Math.min(computeLimit(limitBytes, liveBytes, fixedBytes), Runtime.getRuntime().maxMemory());
+    limitBytes =
+        Math.min(computeLimit(limitBytes, liveBytes, fixedBytes), Runtime.getRuntime().maxMemory());
     long softLimitBytes = limitBytes;
     if (heapFile != null) {
       // The heap would fill a higher limit at once, and every allocation would wait for new pages.
-      long touchedLimitBytes = scaleBytes(touchNextPages(heapFile, fixedBytes), fixedBytes, LIMIT_PER_TOUCHED_BYTE);
+      long touchedLimitBytes =
+          scaleBytes(touchNextPages(heapFile, fixedBytes), fixedBytes, LIMIT_PER_TOUCHED_BYTE);
       softLimitBytes = Math.min(limitBytes, Math.max(initialLimitBytes, touchedLimitBytes));
     }
     options.setVMOption("SoftMaxHeapSize", Long.toString(softLimitBytes));
