@@ -4,7 +4,7 @@ import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.VersionRange;
 import io.freshpipe.protocol.catalog.CatalogCodec;
-import io.freshpipe.protocol.message.WireCodec;
+import io.freshpipe.protocol.message.RoutingCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +54,7 @@ final class MetadataVersion1Reader {
   private NodeEntry readNode() {
     NodeInfo info =
         new NodeInfo(
-            WireCodec.readNodeAddress(input),
+            RoutingCodec.readNodeAddress(input),
             input.readString(),
             input.readString(),
             input.readCode(NodeRole.values()),

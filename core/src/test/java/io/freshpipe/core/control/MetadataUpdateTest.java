@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.RoutingCodec;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.protocol.message.Stage;
 import io.freshpipe.protocol.message.WireCodec;
@@ -62,8 +63,8 @@ class MetadataUpdateTest {
 
   private static RoutingTable transmitTable(ClusterMetadata metadata) {
     ByteWriter writer = new ByteWriter();
-    WireCodec.writeRoutingTable(metadata.toRoutingTable(), writer);
-    return WireCodec.readRoutingTable(new ByteReader(writer.toByteArray()));
+    RoutingCodec.writeRoutingTable(metadata.toRoutingTable(), writer);
+    return RoutingCodec.readRoutingTable(new ByteReader(writer.toByteArray()));
   }
 
   @Test

@@ -64,7 +64,7 @@ public record RoutingDelta(
     writer.writeList(
         nodes,
         node -> {
-          WireCodec.writeNodeAddress(node.address(), writer);
+          RoutingCodec.writeNodeAddress(node.address(), writer);
           writer.writeString(node.zone());
         });
     writeIds(removedNodeIds, writer);
@@ -82,7 +82,7 @@ public record RoutingDelta(
   static RoutingDelta readFrom(ByteReader reader) {
     return new RoutingDelta(
         reader.readVarLong(),
-        reader.readList(() -> new Node(WireCodec.readNodeAddress(reader), reader.readString())),
+        reader.readList(() -> new Node(RoutingCodec.readNodeAddress(reader), reader.readString())),
         reader.readList(reader::readVarInt),
         reader.readList(
             () ->

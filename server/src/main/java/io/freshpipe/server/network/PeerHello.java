@@ -7,7 +7,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.VersionRange;
 import io.freshpipe.protocol.message.NodeAddress;
-import io.freshpipe.protocol.message.WireCodec;
+import io.freshpipe.protocol.message.RoutingCodec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,7 +97,7 @@ record PeerHello(
     return new PeerHello(
         reader.readString(),
         reader.readString(),
-        WireCodec.readNodeAddress(reader),
+        RoutingCodec.readNodeAddress(reader),
         reader.readVarInt(),
         reader.readBoolean(),
         reader.readVarInt(),
@@ -129,7 +129,7 @@ record PeerHello(
     writer.writeVarLong(VERSIONS.max());
     writer.writeString(clusterId);
     writer.writeString(foundingDescription);
-    WireCodec.writeNodeAddress(sender, writer);
+    RoutingCodec.writeNodeAddress(sender, writer);
     writer.writeVarLong(targetId);
     writer.writeBoolean(fileTransfer);
     writer.writeVarLong(connectMillis);
