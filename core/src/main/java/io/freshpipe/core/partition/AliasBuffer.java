@@ -31,7 +31,7 @@ final class AliasBuffer {
         .writeRaw(record.getArray(), record.getRecordStart(), record.getRecordLength());
   }
 
-  void appendToLog(PartitionLog log, long logAppendTime) {
+  void appendToLog(WritableLog log, long logAppendTime) {
     for (int i = 0; i < entries.size(); i++) {
       int count =
           Math.min(WriteQueue.MAX_ENTRY_RECORDS, recordCount - i * WriteQueue.MAX_ENTRY_RECORDS);

@@ -22,16 +22,16 @@ final class BackfillQueue {
   /** A replica's event loop cannot interrupt an entry, so this limits the delay that one adds. */
   private static final long MAX_BACKFILL_WRITE_COST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  private final PartitionLog log;
-  private final PartitionHost host;
+  private final WritableLog log;
+  private final WriteHost host;
   private final WriteGuard guard;
   private final DuplicateLookups lookups;
   private final WriteAppender appender;
   private final WriteDeque waiting = new WriteDeque();
 
   BackfillQueue(
-      PartitionLog log,
-      PartitionHost host,
+      WritableLog log,
+      WriteHost host,
       WriteGuard guard,
       DuplicateLookups lookups,
       WriteAppender appender) {

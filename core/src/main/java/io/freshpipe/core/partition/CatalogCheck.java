@@ -26,7 +26,7 @@ public final class CatalogCheck {
   private CatalogCheck() {}
 
   /** Returns whether the node has every catalog that was applied before {@code arrivalNanos}. */
-  static boolean isCatalogCurrent(PartitionHost host, long proofNanos, long arrivalNanos) {
+  static boolean isCatalogCurrent(WriteHost host, long proofNanos, long arrivalNanos) {
     return proofNanos > arrivalNanos && !host.hasNewerMetadataSince(arrivalNanos);
   }
 
@@ -44,7 +44,7 @@ public final class CatalogCheck {
    * Returns whether a stream's {@linkplain StreamSchema#hasChangedEncoding encoding has changed}
    * since the client's catalog.
    */
-  static boolean hasOutdatedEncoding(PartitionHost host, Write request) {
+  static boolean hasOutdatedEncoding(WriteHost host, Write request) {
     boolean isOlder = request.metadataVersion() < host.getMetadataVersion();
     for (StreamFingerprint fingerprint : request.streams()) {
       StreamSchema stream = host.getCatalog().findStream(fingerprint.streamId());
@@ -70,7 +70,7 @@ public final class CatalogCheck {
    * Returns whether a producer's write must wait for the end of a rekey. In a handover, only a
    * backfill does, or a write to a {@code log} whose staged records have reached their limit.
    */
-  static boolean isHeldByRekey(PartitionHost host, PartitionLog log, Write request) {
+  static boolean isHeldByRekey(WriteHost host, WritableLog log, Write request) {
     for (StreamFingerprint fingerprint : request.streams()) {
       StreamSchema stream = host.getCatalog().findStream(fingerprint.streamId());
       if (stream != null
@@ -84,7 +84,7 @@ public final class CatalogCheck {
     return false;
   }
 
-  static boolean hasDroppedStream(PartitionHost host, Write request) {
+  static boolean hasDroppedStream(WriteHost host, Write request) {
     RecordCursor cursor = new RecordCursor();
     cursor.reset(request.records(), 0, request.records().length);
     while (cursor.next()) {
@@ -99,7 +99,7 @@ public final class CatalogCheck {
    * Returns a stream that has more fields than a record of {@code request} was encoded with, or
    * that may since have begun to reject unknown fields; or null.
    */
-  static @Nullable StreamSchema findChangedStream(PartitionHost host, Write request) {
+  static @Nullable StreamSchema findChangedStream(WriteHost host, Write request) {
     if (request.metadataVersion() >= host.getMetadataVersion()) {
       return null;
     }

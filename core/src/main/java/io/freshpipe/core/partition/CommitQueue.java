@@ -5,12 +5,12 @@ import io.freshpipe.protocol.message.ErrorCode;
 /** Acknowledges appended writes, in order, once they have committed. */
 final class CommitQueue {
 
-  private final PartitionLog log;
-  private final PartitionHost host;
+  private final WritableLog log;
+  private final WriteHost host;
   private final WriteGuard guard;
   private final WriteDeque waiting = new WriteDeque();
 
-  CommitQueue(PartitionLog log, PartitionHost host, WriteGuard guard) {
+  CommitQueue(WritableLog log, WriteHost host, WriteGuard guard) {
     this.log = log;
     this.host = host;
     this.guard = guard;

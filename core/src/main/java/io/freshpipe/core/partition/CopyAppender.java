@@ -29,7 +29,7 @@ final class CopyAppender {
   private final MaskedAliases maskedAliases;
   private final RecordCursor record = new RecordCursor();
 
-  CopyAppender(PartitionLog log, PartitionHost host, OrderCaps orderCaps, PendingWrite write) {
+  CopyAppender(WritableLog log, WriteHost host, OrderCaps orderCaps, PendingWrite write) {
     this.write = write;
     eraser = RecordEraser.forAllErasures(host.getCatalog());
     Erasures erasures = host.getCatalog().getErasures();
@@ -37,12 +37,7 @@ final class CopyAppender {
     maskedAliases = new MaskedAliases(erasures, host.getPartitionCount());
     write.maxPlausibleTime = OrderCaps.findMaxPlausibleTime(write.getIds(), host.getClusterClock());
     entry = new OpenEntry(log, host, orderCaps, true, List.of(write));
-    deduplicator =
-        new Deduplicator(
-            write,
-            Objects.requireNonNull(log.getRecentIds()),
-            host.getCatalog(),
-            entry.logAppendTime);
+    deduplicator = write.createDeduplicator(log, host.getCatalog(), entry.logAppendTime);
   }
 
   void appendCopies(WriteDeque commitQueue) {

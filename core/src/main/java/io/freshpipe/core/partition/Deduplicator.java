@@ -2,6 +2,7 @@ package io.freshpipe.core.partition;
 
 import io.freshpipe.core.history.StoredCopy;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.Request.Write;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordKind;
@@ -28,7 +29,9 @@ final class Deduplicator {
   /** The number of records whose cache misses overlap. */
   private static final int PREFETCH_COUNT = 32;
 
-  private final PendingWrite write;
+  private final Write request;
+  private final HashedIds hashedIds;
+  private final DuplicateSet duplicates;
   private final RecentIds ids;
   private final Catalog catalog;
   private final long logAppendTime;
@@ -50,38 +53,46 @@ final class Deduplicator {
     EXACT_RESEND
   }
 
-  /** The write's records will get {@code logAppendTime}. */
-  Deduplicator(PendingWrite write, RecentIds ids, Catalog catalog, long logAppendTime) {
-    this.write = write;
+  /**
+   * @param duplicates has the result of the history lookup, and receives the duplicates to report
+   * @param logAppendTime the time that the records of {@code request} will get
+   */
+  Deduplicator(
+      Write request,
+      HashedIds hashedIds,
+      DuplicateSet duplicates,
+      RecentIds ids,
+      Catalog catalog,
+      long logAppendTime) {
+    this.request = request;
+    this.hashedIds = hashedIds;
+    this.duplicates = duplicates;
     this.ids = ids;
     this.catalog = catalog;
     this.logAppendTime = logAppendTime;
-    isLive = !write.request.backfill();
+    isLive = !request.backfill();
   }
 
-  /** Loads the index entries of the first records of live {@code writes}, in one short loop. */
-  static void prefetchIds(Iterable<PendingWrite> writes, RecentIds ids) {
-    for (PendingWrite write : writes) {
-      ids.prefetchIds(
-          write.getIds(), 0, Math.min(write.recordCount, PREFETCH_COUNT), /* isBackfill= */ false);
-    }
-  }
-
-  PendingWrite getWrite() {
-    return write;
+  /** Loads the index entries of the first records of a live write. */
+  static void prefetchIds(HashedIds hashedIds, RecentIds ids) {
+    ids.prefetchIds(
+        hashedIds,
+        0,
+        Math.min(hashedIds.getRecordCount(), PREFETCH_COUNT),
+        /* isBackfill= */ false);
   }
 
   /** Selects the write's next record, which the next calls refer to. */
   void selectNextRecord() {
     // The appender has prefetched the first records of live writes.
     if (++recordIndex % PREFETCH_COUNT == 0 && (recordIndex > 0 || !isLive)) {
-      int endIndex = Math.min(write.recordCount, recordIndex + PREFETCH_COUNT);
-      ids.prefetchIds(write.getIds(), recordIndex, endIndex, !isLive);
+      int endIndex = Math.min(hashedIds.getRecordCount(), recordIndex + PREFETCH_COUNT);
+      ids.prefetchIds(hashedIds, recordIndex, endIndex, !isLive);
     }
     match = null;
     comparesFields = true;
     selectHashedIdentity();
-    ids.selectSendTime(write.request.getSendTime(recordIndex));
+    ids.selectSendTime(request.getSendTime(recordIndex));
   }
 
   /** Makes the id that is added next that of {@code stored}, as in a follower's table. */
@@ -119,8 +130,7 @@ final class Deduplicator {
 
   /** Returns whether a masked alias can match the selected record. */
   boolean mayMatchMaskedAlias() {
-    return ids.mayHaveMaskedAliases()
-        || write.duplicates.findMaskedHistoryCopy(recordIndex) != null;
+    return ids.mayHaveMaskedAliases() || duplicates.findMaskedHistoryCopy(recordIndex) != null;
   }
 
   /**
@@ -131,12 +141,12 @@ final class Deduplicator {
   Result classifyMaskedRecord(RecordCursor masked, boolean isErased) {
     long eventTime = masked.getTimeMillis();
     unmaskedMatch =
-        write.duplicates.selectCopy(recordIndex, ids.findCopy(eventTime, isLive, logAppendTime));
+        duplicates.selectCopy(recordIndex, ids.findCopy(eventTime, isLive, logAppendTime));
     isInUnmaskedWindow = ids.isInResendWindow(logAppendTime);
     ids.selectIdentity(masked, catalog);
     StoredCopy maskedMatch =
         StoredCopy.selectClosest(
-            write.duplicates.findMaskedHistoryCopy(recordIndex),
+            duplicates.findMaskedHistoryCopy(recordIndex),
             ids.findCopy(eventTime, isLive, logAppendTime));
     if (maskedMatch == null && !isErased) {
       selectHashedIdentity();
@@ -211,24 +221,23 @@ final class Deduplicator {
     if (match.event().offset() >= nextOffset) {
       throw new IllegalStateException(
           "partition %d: record %d duplicates offset %d, but the next offset is %d"
-              .formatted(
-                  write.request.partition(), recordIndex, match.event().offset(), nextOffset));
+              .formatted(request.partition(), recordIndex, match.event().offset(), nextOffset));
     }
-    write.duplicates.addDuplicate(recordIndex, match, isConflict(), logAppendTime, write.request);
+    duplicates.addDuplicate(recordIndex, match, isConflict(), logAppendTime, request);
   }
 
   /** Acknowledges the selected record as a duplicate, and reveals nothing about its match. */
   void reportSuppressedRecord() {
-    write.duplicates.addErasedRecord(recordIndex);
+    duplicates.addErasedRecord(recordIndex);
   }
 
   private void selectHashedIdentity() {
-    ids.selectIdentity(write.getIds(), recordIndex);
+    ids.selectIdentity(hashedIds, recordIndex);
   }
 
   private void findMatch(RecordCursor record) {
     StoredCopy recentCopy = ids.findCopy(record, isLive, logAppendTime, catalog);
-    match = write.duplicates.selectCopy(recordIndex, recentCopy);
+    match = duplicates.selectCopy(recordIndex, recentCopy);
   }
 
   private Result classifyDuplicate(@Nullable StoredCopy copy) {

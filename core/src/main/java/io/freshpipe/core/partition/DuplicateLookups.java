@@ -27,8 +27,8 @@ final class DuplicateLookups {
   /** Prevents repeated leadership transfers when all replicas exceed {@link #SLOW_LOOKUP_NANOS}. */
   private static final long SLOW_LOOKUP_COOLDOWN_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private final PartitionLog log;
-  private final PartitionHost host;
+  private final WritableLog log;
+  private final WriteHost host;
   private final WriteGuard guard;
   private final WriteAppender appender;
   // Each lookup keeps in memory the recent ids that it does not cover.
@@ -36,7 +36,7 @@ final class DuplicateLookups {
   private final LookupProgress lookupProgress = new LookupProgress(SLOW_LOOKUP_NANOS);
   private long slowLookupExpiryNanos;
 
-  DuplicateLookups(PartitionLog log, PartitionHost host, WriteGuard guard, WriteAppender appender) {
+  DuplicateLookups(WritableLog log, WriteHost host, WriteGuard guard, WriteAppender appender) {
     this.log = log;
     this.host = host;
     this.guard = guard;

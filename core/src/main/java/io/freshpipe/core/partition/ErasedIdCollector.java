@@ -30,8 +30,8 @@ public final class ErasedIdCollector {
   private static final Logger LOGGER = LoggerFactory.getLogger(ErasedIdCollector.class);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final PartitionLog log;
-  private final PartitionHost host;
+  private final WritableLog log;
+  private final WriteHost host;
   private final ErasedRetries retries = new ErasedRetries();
   private long requestedId;
   // The scan needs a proof after startNanos, and then has all records up to startTimeMillis.
@@ -43,7 +43,7 @@ public final class ErasedIdCollector {
   // The metadata version under which the page was selected.
   private long pageVersion;
 
-  ErasedIdCollector(PartitionLog log, PartitionHost host) {
+  ErasedIdCollector(WritableLog log, WriteHost host) {
     this.log = log;
     this.host = host;
   }

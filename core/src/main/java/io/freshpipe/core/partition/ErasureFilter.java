@@ -16,7 +16,7 @@ import java.util.Objects;
  * alias, and an erased key among another record's fields becomes its surrogate.
  */
 final class ErasureFilter {
-  private final PartitionHost host;
+  private final WriteHost host;
   private final Catalog catalog;
   private final ErasedIdCollector erasedIds;
   private final Deduplicator deduplicator;
@@ -24,7 +24,7 @@ final class ErasureFilter {
   private final RecordEraser eraser;
   private boolean mayHaveSurrogate;
 
-  ErasureFilter(PartitionLog log, PartitionHost host, Deduplicator deduplicator, OpenEntry entry) {
+  ErasureFilter(WritableLog log, WriteHost host, Deduplicator deduplicator, OpenEntry entry) {
     this.host = host;
     this.deduplicator = deduplicator;
     this.entry = entry;

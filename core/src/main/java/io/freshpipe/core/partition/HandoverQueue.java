@@ -11,11 +11,11 @@ import java.util.function.Consumer;
  * leader. Without that hint, the client's next probe would come after their deadline.
  */
 final class HandoverQueue {
-  private final PartitionLog log;
+  private final WritableLog log;
   private final WriteQueue writes;
   private final Deque<Runnable> heldWrites = new ArrayDeque<>(0);
 
-  HandoverQueue(PartitionLog log, WriteQueue writes) {
+  HandoverQueue(WritableLog log, WriteQueue writes) {
     this.log = log;
     this.writes = writes;
   }

@@ -23,7 +23,7 @@ final class LiveAdmission {
   private static final Comparator<PendingWrite> BY_VIRTUAL_FINISH =
       Comparator.comparingDouble(write -> write.virtualFinishCount);
 
-  private final PartitionHost host;
+  private final WriteHost host;
   private final ResourceLimits limits;
   private final WriteGuard guard;
   private final Consumer<PendingWrite> nextStage;
@@ -40,7 +40,7 @@ final class LiveAdmission {
     TOO_LARGE
   }
 
-  LiveAdmission(PartitionHost host, WriteGuard guard, Consumer<PendingWrite> nextStage) {
+  LiveAdmission(WriteHost host, WriteGuard guard, Consumer<PendingWrite> nextStage) {
     this.host = host;
     this.guard = guard;
     this.nextStage = nextStage;

@@ -31,8 +31,8 @@ final class LogArchiver {
   /** A follower that responds is at most this far behind the other, even in a far region. */
   private static final long MAX_FOLLOWER_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private final PartitionLog log;
-  private final PartitionHost host;
+  private final ArchivedLog log;
+  private final LogHost host;
   private IndexedWatermark sealedMark;
   private IndexedWatermark previousSealedMark;
   // The last result of findSealableMark, so that no call reads all unsealed entries again.
@@ -52,7 +52,7 @@ final class LogArchiver {
   // Otherwise partitions with equal rates would always reach the size of a seal together.
   private long firstSealDiscountBytes;
 
-  LogArchiver(PartitionLog log, PartitionHost host, IndexedWatermark snapshotWatermark) {
+  LogArchiver(ArchivedLog log, LogHost host, IndexedWatermark snapshotWatermark) {
     this.log = log;
     this.host = host;
     sealedMark = snapshotWatermark;

@@ -28,14 +28,14 @@ final class ManifestFence {
   private static final int MAX_READ_FAILURE_COUNT = 20;
 
   private final RaftGroup group;
-  private final PartitionHost host;
+  private final LogHost host;
   private long listedTerm;
   private long listedNanos;
   private @Nullable ObjectKey conflict;
   private boolean isLossReported;
   private int readFailureCount;
 
-  ManifestFence(RaftGroup group, PartitionHost host) {
+  ManifestFence(RaftGroup group, LogHost host) {
     this.group = group;
     this.host = host;
   }

@@ -19,7 +19,7 @@ final class OpenEntry {
 
   final long clusterTime;
   final long logAppendTime;
-  private final PartitionLog log;
+  private final WritableLog log;
   private final OrderCaps orderCaps;
   private boolean isBackfill;
 
@@ -35,8 +35,8 @@ final class OpenEntry {
   }
 
   OpenEntry(
-      PartitionLog log,
-      PartitionHost host,
+      WritableLog log,
+      WriteHost host,
       OrderCaps orderCaps,
       boolean isBackfill,
       Collection<PendingWrite> candidates) {

@@ -39,7 +39,7 @@ final class OrderCaps {
   }
 
   /** Must precede each entry. */
-  void startEntry(PartitionLog log, long logAppendTime) {
+  void startEntry(WritableLog log, long logAppendTime) {
     if (log.getGroup().getTerm() != term) {
       term = log.getGroup().getTerm();
       loadKeyCaps(log, logAppendTime);
@@ -81,7 +81,7 @@ final class OrderCaps {
   }
 
   /** Reads the records of earlier terms whose order time can be above {@code logAppendTime}. */
-  private void loadKeyCaps(PartitionLog log, long logAppendTime) {
+  private void loadKeyCaps(WritableLog log, long logAppendTime) {
     IndexedWatermark sealed = log.getSealedMark();
     capsByKeyHash.clear();
     sealedCap = sealed.getLogAppendTime() + MAX_ORDER_LEAD_MILLIS;

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * The log stage of one replica: a Raft group whose entries are record batches. It assigns offsets
  * and log append times, removes duplicates, seals history, and publishes the log's watermark.
  */
-public final class PartitionLog implements RaftListener {
+public final class PartitionLog implements RaftListener, WritableLog, ArchivedLog {
   private static final long MAX_BACKFILL_UNPROCESSED_BYTES = 1 << 20;
 
   private final PartitionHost host;
@@ -146,19 +146,22 @@ public final class PartitionLog implements RaftListener {
                 () -> Math.min(downstream.getMinBaseOffset(), recentIds.findLoadAfterOffset()));
   }
 
+  @Override
   public RaftGroup getGroup() {
     return group;
   }
 
+  @Override
   public PartitionHistory getHistory() {
     return history;
   }
 
-  /** Returns whether the replica has the recent event ids, without which it can lead no write. */
+  @Override
   public boolean hasLoadedRecentIds() {
     return recentIds.isLoaded();
   }
 
+  @Override
   public RecentEntries getRecentEntries() {
     return recentEntries;
   }
@@ -167,19 +170,22 @@ public final class PartitionLog implements RaftListener {
     return publisher.getGate();
   }
 
-  /** Returns the log's watermark. */
+  @Override
   public IndexedWatermark getMark() {
     return publisher.getMark();
   }
 
+  @Override
   public LogStartTracker getStarts() {
     return starts;
   }
 
+  @Override
   public ManifestTracker getManifests() {
     return manifests;
   }
 
+  @Override
   public SplitTracker getSplits() {
     return splits;
   }
@@ -210,7 +216,8 @@ public final class PartitionLog implements RaftListener {
         && (point.isCopying() || point.partitionCount() < host.getPartitionCount());
   }
 
-  boolean canUploadTail() {
+  @Override
+  public boolean canUploadTail() {
     return !splitChild.isCopying() || Objects.requireNonNull(storeMaintenance).hasStoredOffset(0);
   }
 
@@ -220,11 +227,12 @@ public final class PartitionLog implements RaftListener {
         : storeMaintenance.describeLeader();
   }
 
-  /** Returns the mark of the log's base, up to which records are only in history. */
+  @Override
   public IndexedWatermark getSnapshotWatermark() {
     return SnapshotStateCodec.decodeMark(group.getSnapshot());
   }
 
+  @Override
   public IndexedWatermark getSealedMark() {
     return archiver.getSealedMark();
   }
@@ -249,14 +257,12 @@ public final class PartitionLog implements RaftListener {
     handover.submitWrite(request, reply);
   }
 
-  /** Returns the records of an entry after the base, or null if it has none. */
+  @Override
   public @Nullable RecordBatch getBatch(long index) {
     return BatchSnapshot.decodeBatch(group.getEntry(index));
   }
 
-  /**
-   * Returns the batches in memory after {@code afterOffset}, up to the entry {@code throughIndex}.
-   */
+  @Override
   public List<RecordBatch> collectBatches(long afterOffset, long throughIndex) {
     return new BatchSnapshot(group.getEntriesThrough(throughIndex), afterOffset);
   }
@@ -556,6 +562,7 @@ public final class PartitionLog implements RaftListener {
     return storeMaintenance == null ? null : storeMaintenance.findPurgeWaitReason();
   }
 
+  @Override
   public ErasedIdCollector getErasedIds() {
     return erasedIds;
   }
@@ -572,24 +579,28 @@ public final class PartitionLog implements RaftListener {
     return end;
   }
 
-  StagingTracker getStaging() {
+  @Override
+  public StagingTracker getStaging() {
     return end.getStaging();
   }
 
-  WalPurger getWalPurger() {
+  @Override
+  public WalPurger getWalPurger() {
     return purger;
   }
 
-  @Nullable RecentIds getRecentIds() {
+  @Override
+  public @Nullable RecentIds getRecentIds() {
     return recentIds.getTable();
   }
 
-  /** Returns whether a leader's writes should wait, since a worker is indexing the recent ids. */
-  boolean awaitsIdIndex() {
+  @Override
+  public boolean awaitsIdIndex() {
     return recentIds.awaitsIndex();
   }
 
-  RecentIds.EvictionLimit getEvictionLimit() {
+  @Override
+  public RecentIds.EvictionLimit getEvictionLimit() {
     // The table rounds log append times up, so an idle log needs a limit beyond the last one.
     long sealedTime = getSealedMark().getLogAppendTime();
     boolean isIdle = end.getOffset() == getSealedMark().getOffset();
@@ -597,28 +608,33 @@ public final class PartitionLog implements RaftListener {
         isIdle ? sealedTime + 1000 : sealedTime, historyUpdater.getLogTime());
   }
 
-  @Nullable List<ViewProgram> findActivePrograms() {
+  @Override
+  public @Nullable List<ViewProgram> findActivePrograms() {
     return downstream.findActivePrograms();
   }
 
-  void requestTicks() {
+  @Override
+  public void requestTicks() {
     downstream.requestTicks();
   }
 
-  long getLastOffset() {
+  @Override
+  public long getLastOffset() {
     return end.getOffset();
   }
 
-  long getLastLogAppendTime() {
+  @Override
+  public long getLastLogAppendTime() {
     return end.getLogAppendTime();
   }
 
-  /** Returns why the replica admits no more writes, or null. */
+  @Override
   public @Nullable String findExceededLimit() {
     return memory.findExceededLimit();
   }
 
-  void updateHistoryContext() {
+  @Override
+  public void updateHistoryContext() {
     historyUpdater.updateContext();
   }
 

@@ -81,6 +81,17 @@ final class PendingWrite {
     return Objects.requireNonNull(ids);
   }
 
+  /** Must follow {@link #hashIds}, on a log that has its recent ids. */
+  Deduplicator createDeduplicator(WritableLog log, Catalog catalog, long entryAppendTime) {
+    return new Deduplicator(
+        request,
+        getIds(),
+        duplicates,
+        Objects.requireNonNull(log.getRecentIds()),
+        catalog,
+        entryAppendTime);
+  }
+
   /** Leaves out each record in {@code lateIndexes}, and every later record with the same key. */
   void deferKeys(BitSet lateIndexes) {
     Set<ByteBuffer> keys = new HashSet<>();
@@ -97,7 +108,7 @@ final class PendingWrite {
   }
 
   /** Records the time since the arrival or the previous call, if a decision waits for the write. */
-  void recordWait(Wait wait, PartitionHost host) {
+  void recordWait(Wait wait, WriteHost host) {
     if (request.isDecision()) {
       long nowNanos = host.getNowNanos();
       host.getDecisionMetrics().recordWait(wait, nowNanos - waitStartNanos);
@@ -105,7 +116,7 @@ final class PendingWrite {
     }
   }
 
-  void sendAcknowledgment(PartitionHost host) {
+  void sendAcknowledgment(WriteHost host) {
     recordWait(Wait.COMMIT, host);
     boolean awaitsRounds =
         !request.backfill() && !request.needsUrgentFlush() && request.minBacklogCount() == 0;

@@ -45,8 +45,8 @@ final class RecordStager {
    */
   private static final long MAX_PENDING_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  private final PartitionLog log;
-  private final PartitionHost host;
+  private final WritableLog log;
+  private final WriteHost host;
   private final Consumer<PendingWrite> appender;
   private @Nullable Catalog checkedCatalog;
   private boolean hasHandover;
@@ -54,7 +54,7 @@ final class RecordStager {
   private long deadlineNanos;
 
   /** {@code appender} appends the released records, as a live write with origins. */
-  RecordStager(PartitionLog log, PartitionHost host, Consumer<PendingWrite> appender) {
+  RecordStager(WritableLog log, WriteHost host, Consumer<PendingWrite> appender) {
     this.log = log;
     this.host = host;
     this.appender = appender;

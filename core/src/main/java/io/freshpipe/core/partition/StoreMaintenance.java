@@ -49,9 +49,9 @@ final class StoreMaintenance {
   private static final long SEARCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final ObjectPurge purge = new ObjectPurge();
-  private final PartitionLog log;
+  private final ArchivedLog log;
   private final RaftGroup group;
-  private final PartitionHost host;
+  private final LogHost host;
   private final TailUploader tails;
   private final ObjectStorage storage;
   private final ManifestFence fence;
@@ -74,8 +74,7 @@ final class StoreMaintenance {
   private long nextPurgeNanos;
 
   /** {@code restartOffset} returns the offset after which a restart would read history. */
-  StoreMaintenance(
-      PartitionLog log, PartitionHost host, TailUploader tails, LongSupplier restartOffset) {
+  StoreMaintenance(ArchivedLog log, LogHost host, TailUploader tails, LongSupplier restartOffset) {
     this.log = log;
     this.host = host;
     this.tails = tails;

@@ -46,13 +46,13 @@ public final class TailUploader {
   private static final long MAX_CHUNK_BYTES = 2 << 20;
   private static final long MAX_TAIL_BYTES = 8 << 20;
 
-  private final PartitionHost host;
+  private final LogHost host;
   private final ObjectStorage storage;
   private final Supplier<@Nullable StoredMetadata> metadataSource;
   private final Function<byte[], StoredMetadata> metadataDecoder;
   private final long writerId;
   // The offset up to which each log is in a tail, least recently uploaded first.
-  private final LinkedHashMap<PartitionLog, Long> uploadedOffsets = new LinkedHashMap<>();
+  private final LinkedHashMap<ArchivedLog, Long> uploadedOffsets = new LinkedHashMap<>();
   private final List<UploadedChunk> uploadedChunks = new ArrayList<>();
   private volatile @Nullable StoredMetadata storedMetadata;
   private HistoryId historyId = HistoryId.INITIAL;
@@ -64,14 +64,14 @@ public final class TailUploader {
   private long nextWarningNanos;
   private long failingSinceNanos = Long.MAX_VALUE;
   private String lastFailure = "";
-  private final Map<PartitionLog, String> collectionProblems = new HashMap<>();
+  private final Map<ArchivedLog, String> collectionProblems = new HashMap<>();
 
-  private record UploadedChunk(ObjectKey key, PartitionLog log, long throughOffset) {}
+  private record UploadedChunk(ObjectKey key, ArchivedLog log, long throughOffset) {}
 
   private record UploadResult(ObjectKey key, boolean hasLostObjects) {}
 
   public TailUploader(
-      PartitionHost host,
+      LogHost host,
       ObjectStorage storage,
       Supplier<@Nullable StoredMetadata> metadataSource,
       Function<byte[], StoredMetadata> metadataDecoder) {
@@ -90,11 +90,11 @@ public final class TailUploader {
     return metadataDecoder;
   }
 
-  void addLog(PartitionLog log) {
+  void addLog(ArchivedLog log) {
     uploadedOffsets.put(log, 0L);
   }
 
-  void removeLog(PartitionLog log) {
+  void removeLog(ArchivedLog log) {
     uploadedOffsets.remove(log);
     collectionProblems.remove(log);
     uploadedChunks.removeIf(chunk -> chunk.log().equals(log));
@@ -140,7 +140,7 @@ public final class TailUploader {
 
   /** Returns why the store lacks data of a partition that this shard leads, or null. */
   public @Nullable String findProblem() {
-    for (PartitionLog log : uploadedOffsets.keySet()) {
+    for (ArchivedLog log : uploadedOffsets.keySet()) {
       RaftGroup group = log.getGroup();
       if (group.isLeader()) {
         if (getFailureNanos() >= PROBLEM_DELAY_NANOS) {
@@ -165,7 +165,7 @@ public final class TailUploader {
   }
 
   /** Records the corrupt object that has failed the last collection of {@code log}, or null. */
-  void setCollectionProblem(PartitionLog log, @Nullable String problem) {
+  void setCollectionProblem(ArchivedLog log, @Nullable String problem) {
     collectionProblems.compute(log, (_, _) -> problem);
   }
 
@@ -190,17 +190,17 @@ public final class TailUploader {
     }
     historyId = metadata.history().getCurrentId();
     nextUploadNanos = nowNanos + INTERVAL_NANOS;
-    Map<PartitionLog, LogTail.Input> inputs = collectInputs(nowNanos);
+    Map<ArchivedLog, LogTail.Input> inputs = collectInputs(nowNanos);
     if (!inputs.isEmpty()) {
       startUpload(inputs, metadata);
     }
   }
 
-  private Map<PartitionLog, LogTail.Input> collectInputs(long nowNanos) {
-    Map<PartitionLog, LogTail.Input> inputs = new LinkedHashMap<>();
+  private Map<ArchivedLog, LogTail.Input> collectInputs(long nowNanos) {
+    Map<ArchivedLog, LogTail.Input> inputs = new LinkedHashMap<>();
     long totalBytes = 0;
-    for (Map.Entry<PartitionLog, Long> entry : uploadedOffsets.entrySet()) {
-      PartitionLog log = entry.getKey();
+    for (Map.Entry<ArchivedLog, Long> entry : uploadedOffsets.entrySet()) {
+      ArchivedLog log = entry.getKey();
       RaftGroup group = log.getGroup();
       IndexedWatermark mark = log.getMark();
       if (totalBytes >= MAX_TAIL_BYTES) {
@@ -240,7 +240,7 @@ public final class TailUploader {
     return inputs;
   }
 
-  private void startUpload(Map<PartitionLog, LogTail.Input> inputs, StoredMetadata metadata) {
+  private void startUpload(Map<ArchivedLog, LogTail.Input> inputs, StoredMetadata metadata) {
     List<LogTail.Input> sorted =
         inputs.values().stream().sorted(Comparator.comparingInt(LogTail.Input::partition)).toList();
     long sequence = ++uploadCount;
@@ -304,7 +304,7 @@ public final class TailUploader {
    * Returns whether a segment has the records of {@code chunk}, and so replaces it in the store.
    */
   private static boolean isSealed(UploadedChunk chunk) {
-    PartitionLog log = chunk.log();
+    ArchivedLog log = chunk.log();
     return chunk.throughOffset()
         <= Math.max(
             log.getSnapshotWatermark().getOffset(),

@@ -7,15 +7,15 @@ import io.freshpipe.protocol.catalog.Catalog;
  * keep them indefinitely. A restart repeats that, since it may have been interrupted.
  */
 final class WalPurger {
-  private final PartitionLog log;
-  private final PartitionHost host;
+  private final ArchivedLog log;
+  private final LogHost host;
   private int droppedCount;
   private long erasureId;
   private long startNanos;
   private long purgeOffset = Long.MAX_VALUE;
   private boolean isPending;
 
-  WalPurger(PartitionLog log, PartitionHost host) {
+  WalPurger(ArchivedLog log, LogHost host) {
     this.log = log;
     this.host = host;
   }

@@ -7,7 +7,6 @@ import io.freshpipe.protocol.record.RecordOrigin;
 import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.StagedRecord;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
@@ -16,14 +15,14 @@ import java.util.function.Predicate;
  */
 final class WriteAppender {
 
-  private final PartitionLog log;
-  private final PartitionHost host;
+  private final WritableLog log;
+  private final WriteHost host;
   private final WriteGuard guard;
   private final WriteDeque commitQueue;
   private final OrderCaps orderCaps = new OrderCaps();
   private final RecordStager stager;
 
-  WriteAppender(PartitionLog log, PartitionHost host, WriteGuard guard, WriteDeque commitQueue) {
+  WriteAppender(WritableLog log, WriteHost host, WriteGuard guard, WriteDeque commitQueue) {
     this.log = log;
     this.host = host;
     this.guard = guard;
@@ -77,7 +76,10 @@ final class WriteAppender {
     OpenEntry entry = new OpenEntry(log, host, orderCaps, false, writes.getWrites());
     RecentIds ids = log.getRecentIds();
     if (ids != null) {
-      Deduplicator.prefetchIds(writes.getWrites(), ids);
+      // In one short loop, so that the cache misses overlap.
+      for (PendingWrite write : writes.getWrites()) {
+        Deduplicator.prefetchIds(write.getIds(), ids);
+      }
     }
     WriteGuard.Refusal refusal = null;
     long checkedOffset = -1;
@@ -103,11 +105,7 @@ final class WriteAppender {
     write.hashIds(host.getCatalog());
     OpenEntry entry = new OpenEntry(log, host, orderCaps, false, List.of());
     Deduplicator deduplicator =
-        new Deduplicator(
-            write,
-            Objects.requireNonNull(log.getRecentIds()),
-            host.getCatalog(),
-            entry.logAppendTime);
+        write.createDeduplicator(log, host.getCatalog(), entry.logAppendTime);
     RecordCursor cursor = WriteBuffers.getForThread().appendCursor;
     write.resetCursor(cursor);
     for (RecordOrigin origin : write.request.origins()) {
@@ -134,9 +132,7 @@ final class WriteAppender {
 
   private void addRecords(PendingWrite write, OpenEntry entry) {
     Catalog catalog = host.getCatalog();
-    Deduplicator deduplicator =
-        new Deduplicator(
-            write, Objects.requireNonNull(log.getRecentIds()), catalog, entry.logAppendTime);
+    Deduplicator deduplicator = write.createDeduplicator(log, catalog, entry.logAppendTime);
     ErasureFilter erasures =
         catalog.getErasures().lastId() == 0
             ? null
@@ -149,10 +145,10 @@ final class WriteAppender {
         continue;
       }
       if (erasures == null) {
-        addRecord(deduplicator.classifyRecord(cursor), cursor, deduplicator, entry);
+        addRecord(deduplicator.classifyRecord(cursor), cursor, write, deduplicator, entry);
       } else if (!erasures.trySuppressRecord(cursor)) {
         Result result = deduplicator.classifyRecord(cursor);
-        addRecord(result, erasures.replaceErasedKeys(cursor), deduplicator, entry);
+        addRecord(result, erasures.replaceErasedKeys(cursor), write, deduplicator, entry);
       }
     }
     deduplicator.finishWrite();
@@ -160,9 +156,13 @@ final class WriteAppender {
   }
 
   private void addRecord(
-      Result result, RecordCursor record, Deduplicator deduplicator, OpenEntry entry) {
+      Result result,
+      RecordCursor record,
+      PendingWrite write,
+      Deduplicator deduplicator,
+      OpenEntry entry) {
     switch (result) {
-      case NEW -> addEvent(record, deduplicator, entry);
+      case NEW -> addEvent(record, write, deduplicator, entry);
       case RETIMED_RESEND -> {
         reportDuplicate(record, deduplicator, entry);
         entry.addAlias(record, deduplicator.addAlias(record.getTimeMillis()));
@@ -171,8 +171,8 @@ final class WriteAppender {
     }
   }
 
-  private void addEvent(RecordCursor record, Deduplicator deduplicator, OpenEntry entry) {
-    PendingWrite write = deduplicator.getWrite();
+  private void addEvent(
+      RecordCursor record, PendingWrite write, Deduplicator deduplicator, OpenEntry entry) {
     if (stager.mustStage(record)) {
       entry.addRecord(StagedRecord.wrapRecord(record), write);
       log.requestTicks();

@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
 /** Decides whether a replica can take a write at all, and sends the failures of every stage. */
 final class WriteGuard {
 
-  private final PartitionLog log;
-  private final PartitionHost host;
+  private final WritableLog log;
+  private final WriteHost host;
 
-  WriteGuard(PartitionLog log, PartitionHost host) {
+  WriteGuard(WritableLog log, WriteHost host) {
     this.log = log;
     this.host = host;
   }

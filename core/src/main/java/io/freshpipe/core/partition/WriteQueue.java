@@ -28,8 +28,8 @@ final class WriteQueue {
   private static final int MAX_WAITING_WRITES = 1024;
   private static final long MAX_UNCOMMITTED_BYTES = 8 << 20;
 
-  private final PartitionLog log;
-  private final PartitionHost host;
+  private final WritableLog log;
+  private final WriteHost host;
   private final WriteGuard guard;
   private final WriteValidator validator;
   private final LiveAdmission liveAdmission;
@@ -44,7 +44,7 @@ final class WriteQueue {
   // Whether the staged writes have missed their flush, so that a tick must schedule another.
   private boolean isAppendDelayed;
 
-  WriteQueue(PartitionLog log, PartitionHost host) {
+  WriteQueue(WritableLog log, WriteHost host) {
     this.log = log;
     this.host = host;
     guard = new WriteGuard(log, host);

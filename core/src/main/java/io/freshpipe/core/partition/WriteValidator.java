@@ -20,8 +20,8 @@ final class WriteValidator {
   /** A held write blocks its client's other streams, until a refusal tells the client why. */
   private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final PartitionLog log;
-  private final PartitionHost host;
+  private final WritableLog log;
+  private final WriteHost host;
   private final WriteGuard guard;
   private final Consumer<PendingWrite> nextStage;
   private final WriteDeque waiting = new WriteDeque();
@@ -30,7 +30,7 @@ final class WriteValidator {
   private long confirmedTerm;
 
   WriteValidator(
-      PartitionLog log, PartitionHost host, WriteGuard guard, Consumer<PendingWrite> nextStage) {
+      WritableLog log, WriteHost host, WriteGuard guard, Consumer<PendingWrite> nextStage) {
     this.log = log;
     this.host = host;
     this.guard = guard;
