@@ -1,5 +1,6 @@
 package io.freshpipe.cli.backfill;
 
+import java.util.ArrayList;
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.client.InputProperty;
 import io.freshpipe.client.InvalidInputException;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class CsvColumns {
   /** A date alone, such as 07/01/27, has this many digits. */
   private static final int MIN_TIME_DIGITS = 6;
+
+  private static final int MIN_KNOWN_HEADINGS = 2;
 
   private final InputMapping mapping;
   private final InputOptions options;
@@ -139,15 +142,22 @@ final class CsvColumns {
     }
   }
 
+  /** A table's rows have no time, so each of them passes through here and {@link #isHeader}. */
   private static List<String> parseNames(List<@Nullable String> cells) {
-    return cells.stream()
-        .map(cell -> Objects.toString(cell, "").replace("\uFEFF", "").replace("\"", "").strip())
-        .map(name -> name.lines().collect(Collectors.joining("\n")))
-        .toList();
+    List<String> names = new ArrayList<>(cells.size());
+    for (String cell : cells) {
+      String name = Objects.toString(cell, "").replace("\uFEFF", "").replace("\"", "").strip();
+      names.add(name.replace("\r\n", "\n").replace('\r', '\n'));
+    }
+    return names;
   }
 
   static boolean isHeader(List<String> names, InputMapping mapping) {
-    return names.stream().filter(mapping::isKnownName).count() >= 2;
+    int missingCount = MIN_KNOWN_HEADINGS;
+    for (int index = 0; missingCount > 0 && missingCount <= names.size() - index; index++) {
+      missingCount -= mapping.isKnownName(names.get(index)) ? 1 : 0;
+    }
+    return missingCount == 0;
   }
 
   @Nullable Object[] convertCells(List<@Nullable String> cells, boolean isPointDecimal) {
