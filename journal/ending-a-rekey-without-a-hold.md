@@ -43,6 +43,7 @@ The invariant: every acknowledged event either has a copy, or a producer's recor
 - A handover cannot be abandoned, since a client may hold the acknowledgment of a staged record while its first key's record is still under way. And pending records prevent seals.
   So if the last copies stall for 30 s, as when a partition loses its quorum at that moment, leaders release their records anyway. No event is lost, but a late copy can lose a tie or count beside its retry.
   Holding the stream's writes instead would turn one partition's outage into an outage of all.
+- A staged event's result has the offset of its staged record, since its own does not exist yet. No view of that key is `READY` before the release. An independent tester (a model) noticed it, and the references now say so.
 - The resend of a staged event is a `DUPLICATE` by its first key, but reports one added key.
 - A cluster at feature level 4 still holds writes, since its nodes may run 0.4.0.
 

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param sourceTime when the log accepted the event, in epoch milliseconds; for a {@code
  *     DUPLICATE}, its stored copy. It is 0 unless acknowledged, and if the nodes do not know it.
  * @param offsets for each entity that the event names, the offset of the event or its stored copy.
- *     If a node does not find that, it is an upper limit. Empty unless acknowledged.
+ *     If a node does not find that, it is an upper limit. For a key whose rekey has not ended, it
+ *     can be lower. Empty unless acknowledged.
  * @param error the reason for {@code REJECTED} or {@code UNKNOWN}
  * @param late whether the event was acknowledged at or below its own declared source's watermark
  * @param conflict whether a {@code DUPLICATE}'s fields differ from the stored copy's, which wins

@@ -1,11 +1,11 @@
 package io.freshpipe.cli.backfill;
 
-import java.util.ArrayList;
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.client.InputProperty;
 import io.freshpipe.client.InvalidInputException;
 import io.freshpipe.protocol.catalog.FieldType;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

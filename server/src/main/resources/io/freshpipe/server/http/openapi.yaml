@@ -866,7 +866,7 @@ components:
       properties:
         status: {type: string, enum: [ACCEPTED, DUPLICATE, REJECTED, UNKNOWN]}
         source_time: {type: integer, format: int64, description: When the log accepted the event or its stored copy. Absent if the node does not find that copy.}
-        offsets: {type: object, additionalProperties: {type: integer, format: int64}, description: "For each entity, the offset of the event or its stored copy. If the node does not find that copy, an upper limit."}
+        offsets: {type: object, additionalProperties: {type: integer, format: int64}, description: "For each entity, the offset of the event or its stored copy. For a key whose rekey has not ended, it can be lower. If the node does not find that copy, an upper limit."}
         conflict: {type: boolean, description: True if a DUPLICATE's fields differ from the stored copy's; otherwise absent.}
         pending_partitions: {type: array, items: {type: integer}, description: The partitions that have not acknowledged a declared source's UNKNOWN event.}
         partition_count: {type: integer, description: The count under which pending_partitions are numbered.}
