@@ -7,7 +7,7 @@
 **Fix.** The metadata version that opens the history after a marked restore records an unknown change for each stream that reads a topic. Its readers wait until `accept-loss`.
 A node that lacks that version waits too. An `apply` does not end the wait, since it may be the first of several.
 
-**Cost.** Each cold restore needs one `accept-loss` for each stream with a topic. `LaterChanges` has a new component, which is written from feature level 4: in a mixed cluster, a leader of 0.3.0 would lack the entry, and could never remove it from its peers.
+**Cost.** Each cold restore needs one `accept-loss` for each stream with a topic. `PostBackupChanges` has a new component, which is written from feature level 4: in a mixed cluster, a leader of 0.3.0 would lack the entry, and could never remove it from its peers.
 
 **A later topic.** The tester also repeated a `start: latest` on a stream that has no topic in the copy. It skipped the records since the first `apply`, and the view was `FRESH` without them.
 The cluster cannot tell a repeated `apply` from a first one. So while the restore pauses expiry, which is the time for repeating changes, any new `start: latest` is [reported](restored-later-topic-loss-is-unreported.md) until `accept-loss`.

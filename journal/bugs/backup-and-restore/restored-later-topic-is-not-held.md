@@ -4,7 +4,7 @@
 
 **Cause.** A restore wrote its conclusions as text into the state of the backup's topic. A later topic has no state yet, so it had no [hold](restored-topic-drops-later-field.md). Several earlier bugs had the same cause, and each had got a special case.
 
-**Fix.** The restore records facts in the catalog, by stream name (`LaterChanges`): the later fields, keys, `on_unknown_field` and retention, and whether the topic changed. Two rules follow from them.
+**Fix.** The restore records facts in the catalog, by stream name (`PostBackupChanges`): the later fields, keys, `on_unknown_field` and retention, and whether the topic changed. Two rules follow from them.
 
 1. No topic of the stream is read while the stream lacks one of those settings (`RestoredTopicHold`).
 2. After a topic change, the stream has the source `restore.topics`, which never reports, until `accept-loss` (`LaterTopics`).

@@ -4,7 +4,7 @@
 
 **Cause.** A restore [held a topic](restored-later-topic-is-not-held.md) only for changes of the pipeline. With a lookup, a record's stored values also depend on other data, which the restore had set back.
 
-**Fix.** A restore records what the lookups and the reference of each stream with a topic read, in the backup's catalog and in the later ones (`LaterChanges.lookupInputs`). The topic waits until `accept-loss`.
+**Fix.** A restore records what the lookups and the reference of each stream with a topic read, in the backup's catalog and in the later ones (`PostBackupChanges.lookupInputs`). The topic waits until `accept-loss`.
 That command ends only this wait, so a wait for a later field, or the report of a topic change, stays. The removal of the waiting topic is reported.
 The component is null for other streams, so the ids of earlier restores are unchanged.
 

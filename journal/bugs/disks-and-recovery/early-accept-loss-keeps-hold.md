@@ -4,6 +4,6 @@
 
 **Cause.** The route looked for the [hold](../backup-and-restore/cold-copy-topic-drops-later-field.md) in the node's catalog, which gets it only with the first metadata version after the restore.
 
-**Fix.** The route uses `ClusterMetadata.findLaterChanges`, as the readers do. The metadata leader records the holds before it runs any command, so the acceptance follows them.
+**Fix.** The route uses `ClusterMetadata.findPostBackupChanges`, as the readers do. The metadata leader records the holds before it runs any command, so the acceptance follows them.
 
 **Test.** `TopicRoutesTest#acceptsTheHoldOfAColdCopyBeforeTheCatalogHasIt`.

@@ -7,4 +7,4 @@ leader's after a restart, and refused writes early. Two changes of the table's l
 
 **Fix.** The scan skips segments that start after the snapshot. It costs nothing.
 
-**Test.** `OverloadTest#fullIdTableRefusesWritesKeepsReadsFreshAndEmptiesByItself`, and `StoredCopyTest#recentScanSkipsSegmentsThatTheLogStillHas`.
+**Test.** `OverloadTest#fullIdTableRefusesWritesKeepsReadsFreshAndEmptiesByItself`, and `DuplicateMatchTest#recentScanSkipsSegmentsThatTheLogStillHas`.

@@ -12,7 +12,7 @@ Aliases that were stored before the fix keep their kind.
 
 | effect under the added key | cause | fix |
 | --- | --- | --- |
-| The retry of an event from after the erasure had the surrogate. | Duplicate detection did not return the copy's event time, so the alias got the surrogate of every erasure. | `StoredCopy.minTime` has that time, and the alias gets only the surrogates of erasures that cover the copy. |
+| The retry of an event from after the erasure had the surrogate. | Duplicate detection did not return the copy's event time, so the alias got the surrogate of every erasure. | `DuplicateMatch.minTime` has that time, and the alias gets only the surrogates of erasures that cover the copy. |
 | Two retries with the new value both counted, if only one had the second key. | Both keys yield an event whose first key has an erasure. `RekeyPartialWrites` took the other key's retry for an alias, although the rekey copies it as an event. | It applies `RekeyConflicts` to the other key's records. |
 
 The alias still gets every surrogate if the leader finds only another retry's alias, or if the id table cannot tell a late event's time: it has 32 bits of it, which suffice for a retention of 48 days.

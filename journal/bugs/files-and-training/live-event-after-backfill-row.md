@@ -11,4 +11,4 @@ the check for missing history. Segments below version 3 hash exact times, so the
 
 Two assertions of `HistoryLookupTest` had pinned the one-way rule, and now require the match.
 
-**Tests.** `ConflictingCopyTest.liveEventDuplicatesAnEarlierTruncatedRow` and `StoredCopyTest`.
+**Tests.** `ConflictingCopyTest.liveEventDuplicatesAnEarlierTruncatedRow` and `DuplicateMatchTest`.

@@ -10,4 +10,4 @@ No other node read its share after an `apply` or a restart of all nodes.
 
 **Cost.** Each node loads the topic's state once a second until then.
 
-**Test.** `StandbyRuleTest`.
+**Test.** `TopicReaderFailoverTest`.

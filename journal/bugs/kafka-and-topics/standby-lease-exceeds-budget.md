@@ -10,4 +10,4 @@ While one node lacked Kafka, and the brokers were 40 ms away, the bound passed 2
 
 **Cost.** None.
 
-**Test.** `StandbyRuleTest.resumesWithinHalfASecondIfThePartIsStillSilentAfterALease`.
+**Test.** `TopicReaderFailoverTest.resumesWithinHalfASecondIfThePartIsStillSilentAfterALease`.

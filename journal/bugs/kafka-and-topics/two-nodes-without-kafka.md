@@ -10,4 +10,4 @@ All keys stayed stale, although the third node reached Kafka.
 
 **Cost.** A part behind another silent one gets its standby 1 s later.
 
-**Test.** `StandbyRuleTest.coversEverySilentPartUpToTheNextWorkingOne`.
+**Test.** `TopicReaderFailoverTest.coversEverySilentPartUpToTheNextWorkingOne`.

@@ -477,7 +477,7 @@ final class WriteOperation {
   }
 
   /** Reports {@code UNKNOWN} for every event that has no outcome. */
-  void expire(String routingError, Function<PendingRecord, String> errorByRecord) {
+  void failPendingRecords(String routingError, Function<PendingRecord, String> errorByRecord) {
     for (PendingRecord record : records) {
       if (!record.isAcknowledged && record.error == null) {
         record.error = errorByRecord.apply(record);

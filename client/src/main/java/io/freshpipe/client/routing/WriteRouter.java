@@ -449,7 +449,7 @@ final class WriteRouter {
     String expiry = context.scheduler().describeExpiry(timeout);
     List<PendingRecord> records = operation.getRecords();
     String lookupError = lookupGate.describeWait(operation);
-    operation.expire(
+    operation.failPendingRecords(
         lookupError != null
             ? "the event was not sent " + expiry + ": " + lookupError
             : "no routing table arrived " + expiry + ": " + context.routing().getLastError(),

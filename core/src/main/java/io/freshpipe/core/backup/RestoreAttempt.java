@@ -8,7 +8,7 @@ import io.freshpipe.core.objects.RestoreRole;
 import io.freshpipe.core.objects.RoleRecord;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.MalformedDataException;
-import io.freshpipe.protocol.catalog.LaterChanges;
+import io.freshpipe.protocol.catalog.PostBackupChanges;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
@@ -42,10 +42,13 @@ public record RestoreAttempt(RestorePoint point, ClusterMetadata metadata) {
 
   /** The parts of a {@link RestorePoint} that depend on the {@link LaterCatalogs}. */
   record Changes(
-      List<StreamSchema> streams, List<TopicState> topics, Map<String, LaterChanges> laterChanges) {
+      List<StreamSchema> streams,
+      List<TopicState> topics,
+      Map<String, PostBackupChanges> laterChanges) {
     RestorePoint applyTo(RestorePoint point) {
       return point.withChanges(
-          point.metadata().catalog().withStreams(streams).withLaterChanges(laterChanges), topics);
+          point.metadata().catalog().withStreams(streams).withPostBackupChanges(laterChanges),
+          topics);
     }
   }
 
@@ -139,7 +142,7 @@ public record RestoreAttempt(RestorePoint point, ClusterMetadata metadata) {
         new Changes(
             point.metadata().catalog().streams(),
             point.topics(),
-            point.metadata().catalog().getLaterChanges()));
+            point.metadata().catalog().getPostBackupChanges()));
     new RestoreRecord(source.ids(), ancestorIds, readSourceEndMillis(point))
         .writeObject(point.store(), getFirstId(), nodeId);
   }

@@ -7,7 +7,7 @@ import io.freshpipe.core.runtime.FeatureLevels;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.core.transport.MetadataStamp;
 import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.catalog.LaterChanges;
+import io.freshpipe.protocol.catalog.PostBackupChanges;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.MetadataVersions;
@@ -163,8 +163,10 @@ public record ClusterMetadata(
   }
 
   /** Returns what a reader of {@code streamName} must wait for after a restore, or null. */
-  public @Nullable LaterChanges findLaterChanges(String streamName) {
-    return awaitsTopicHolds() ? LaterChanges.UNKNOWN : catalog.getLaterChanges().get(streamName);
+  public @Nullable PostBackupChanges findPostBackupChanges(String streamName) {
+    return awaitsTopicHolds()
+        ? PostBackupChanges.UNKNOWN
+        : catalog.getPostBackupChanges().get(streamName);
   }
 
   ClusterMetadata withRestoreEpoch(int restoreEpoch) {

@@ -17,7 +17,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the copies of candidate records in a snapshot, and returns them by record index. */
-final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> {
+final class DuplicateLookupTask implements SlicedTask<Map<Integer, DuplicateMatch>> {
   private static final int RECORDS_PER_SLICE = 2048;
 
   /** Visiting a segment costs about as much as this many records. */
@@ -32,7 +32,7 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
   private final long maxMissingEventTime;
   private final RecordCursor cursor = new RecordCursor();
   private final NavigableMap<Long, List<EventProbe>> probesBySection = new TreeMap<>();
-  private final Map<Integer, StoredCopy> copies = new TreeMap<>();
+  private final Map<Integer, DuplicateMatch> copies = new TreeMap<>();
   private int recordIndex;
   private boolean mayReadStore = true;
 
@@ -86,7 +86,7 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
   }
 
   @Override
-  public @Nullable Map<Integer, StoredCopy> runSlice() throws IOException {
+  public @Nullable Map<Integer, DuplicateMatch> runSlice() throws IOException {
     if (recordIndex < candidates.length()) {
       collectProbes();
       return null;
@@ -136,7 +136,7 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
 
   private boolean startNextSection() throws IOException {
     for (EventProbe probe : probes) {
-      StoredCopy copy = probe.getCopy();
+      DuplicateMatch copy = probe.getCopy();
       if (copy != null) {
         copies.put(probe.getRecordIndex(), copy);
       }

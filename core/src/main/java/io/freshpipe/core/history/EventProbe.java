@@ -28,7 +28,7 @@ final class EventProbe {
   private final @Nullable StreamSchema stream;
   private final int fieldsHash;
   private final List<Integer> formerHashes;
-  private @Nullable StoredCopy copy;
+  private @Nullable DuplicateMatch copy;
 
   EventProbe(RecordCursor record, int recordIndex, DuplicateQuery query) {
     sendTime = query.sendTimes().applyAsLong(recordIndex);
@@ -117,7 +117,7 @@ final class EventProbe {
     return key;
   }
 
-  @Nullable StoredCopy getCopy() {
+  @Nullable DuplicateMatch getCopy() {
     return copy;
   }
 
@@ -186,9 +186,9 @@ final class EventProbe {
           time >= section.purgedBeforeTime()
               && !matchesFieldsHash(hasher.hashStoredFields(record, stream));
       copy =
-          StoredCopy.selectClosest(
+          DuplicateMatch.mergeMatches(
               copy,
-              new StoredCopy(
+              new DuplicateMatch(
                   isConflict,
                   record.getLogAppendTimeMillis(),
                   time == eventTime && !record.isBackfill(),
@@ -198,7 +198,7 @@ final class EventProbe {
                   record.isAlias()
                       ? StoredEvent.UNKNOWN
                       : new StoredEvent(record.getOffset(), record.getLogAppendTimeMillis()),
-                  StoredCopy.computeMinTime(
+                  DuplicateMatch.computeMinTime(
                       record.getKind(), time, record.getLogAppendTimeMillis())));
     }
   }

@@ -271,7 +271,7 @@ public final class PartitionHistory {
       byte[] records,
       BitSet candidates,
       boolean isBackfill,
-      Consumer<Map<Integer, StoredCopy>> onResult,
+      Consumer<Map<Integer, DuplicateMatch>> onResult,
       Consumer<Exception> onFailure) {
     findDuplicates(
         new DuplicateQuery(records, (BitSet) candidates.clone(), Catalog.EMPTY, _ -> 0, 0),
@@ -286,7 +286,7 @@ public final class PartitionHistory {
       DuplicateQuery query,
       boolean isBackfill,
       BooleanSupplier tryUseStore,
-      Consumer<Map<Integer, StoredCopy>> onResult,
+      Consumer<Map<Integer, DuplicateMatch>> onResult,
       Consumer<Exception> onFailure) {
     runAfterLoad(
         () ->
@@ -306,7 +306,7 @@ public final class PartitionHistory {
       WorkClass workClass,
       DuplicateQuery query,
       BooleanSupplier tryUseStore,
-      Consumer<Map<Integer, StoredCopy>> onResult,
+      Consumer<Map<Integer, DuplicateMatch>> onResult,
       Consumer<Exception> onFailure) {
     Coverage coverage = segments.refreshCoverage();
     long maxMissingTime = coverage.getMaxMissingEventTime(sealedOffset);

@@ -8,7 +8,7 @@ final class RewritePlanner {
   /** Live segments stay unmerged for this long, so that their log append times remain precise. */
   static final long RECENT_MILLIS = 3 * 60_000;
 
-  private static final long MAX_PUNCTUAL_AGE_MILLIS = 15 * 60_000;
+  private static final long LATE_EVENT_AGE_MILLIS = 15 * 60_000;
   private static final int MIN_FAN_IN = 8;
   static final int MAX_FAN_IN = 64;
   private static final long MAX_RECORD_COUNT = 2 << 20;
@@ -84,16 +84,17 @@ final class RewritePlanner {
   /** Returns the merge with the smallest inputs, or an empty list. */
   List<SegmentRange> planMerge() {
     long[] weights = ranges.stream().mapToLong(RewritePlanner::computeWeight).toArray();
-    boolean[] isPunctual = new boolean[ranges.size()];
+    boolean[] hasFewLateEvents = new boolean[ranges.size()];
     List<RewriteHeap> heaps = ranges.stream().map(RewriteHeap::estimateInput).toList();
     for (int i = 0; i < ranges.size(); i++) {
-      isPunctual[i] =
-          weights[i] < MAX_SEGMENT_BYTES && isPunctual(ranges.get(i).getSegment().getSummary());
+      hasFewLateEvents[i] =
+          weights[i] < MAX_SEGMENT_BYTES
+              && hasFewLateEvents(ranges.get(i).getSegment().getSummary());
     }
     List<SegmentRange> best = List.of();
     long bestMeanWeight = Long.MAX_VALUE;
     for (int start = 0; start < ranges.size(); start++) {
-      int end = findMergeEnd(start, weights, isPunctual, heaps);
+      int end = findMergeEnd(start, weights, hasFewLateEvents, heaps);
       if (end > start) {
         long meanWeight = Arrays.stream(weights, start, end).sum() / (end - start);
         if (meanWeight < bestMeanWeight) {
@@ -108,16 +109,17 @@ final class RewritePlanner {
   /**
    * Returns the exclusive end of the longest worthwhile merge from {@code start}, or {@code start}.
    * A merge must grow its largest input fourfold, or by half if the output can grow no further.
-   * Punctual segments wait for such a final merge, so that each record is rewritten only once.
+   * Segments with few late events wait for such a final merge, so that each record is rewritten
+   * only once.
    */
   private int findMergeEnd(
-      int start, long[] weights, boolean[] isPunctual, List<RewriteHeap> heaps) {
+      int start, long[] weights, boolean[] hasFewLateEvents, List<RewriteHeap> heaps) {
     int bestEnd = start;
     long totalWeight = 0;
     long largestWeight = 0;
     long bufferedBytes = 0;
     RewriteHeap heap = RewriteHeap.NONE;
-    boolean arePunctual = true;
+    boolean allHaveFewLateEvents = true;
     long oldestTime = Long.MAX_VALUE;
     long newestTime = Long.MIN_VALUE;
     for (int index = start; index < Math.min(ranges.size(), start + MAX_FAN_IN); index++) {
@@ -145,8 +147,9 @@ final class RewritePlanner {
       }
       totalWeight = newWeight;
       largestWeight = Math.max(largestWeight, weights[index]);
-      arePunctual &= isPunctual[index];
-      int minFanIn = arePunctual && totalWeight > MAX_WEIGHT_OF_ANY_SPAN ? MAX_FAN_IN : MIN_FAN_IN;
+      allHaveFewLateEvents &= hasFewLateEvents[index];
+      int minFanIn =
+          allHaveFewLateEvents && totalWeight > MAX_WEIGHT_OF_ANY_SPAN ? MAX_FAN_IN : MIN_FAN_IN;
       if (index - start + 1 >= minFanIn && largestWeight * 4 <= totalWeight) {
         bestEnd = index + 1;
       }
@@ -176,13 +179,13 @@ final class RewritePlanner {
   /**
    * Returns whether few records are old, so that a lookup of another time reads little or nothing.
    */
-  private static boolean isPunctual(SegmentSummary summary) {
+  private static boolean hasFewLateEvents(SegmentSummary summary) {
     long totalBytes = 0;
     long oldBytes = 0;
     for (SectionSummary section : summary.sections()) {
       for (FilterSummary filter : section.filters()) {
         totalBytes += filter.getSizeBytes();
-        boolean isOld = filter.minTime() < summary.maxLogAppendTime() - MAX_PUNCTUAL_AGE_MILLIS;
+        boolean isOld = filter.minTime() < summary.maxLogAppendTime() - LATE_EVENT_AGE_MILLIS;
         oldBytes += isOld ? filter.getSizeBytes() : 0;
       }
     }

@@ -102,7 +102,7 @@ final class NodeTicker {
     if (heartbeats.takeLossFlag()) {
       timers.requestAllTicks();
     } else if (heartbeats.hasLateLink(nowNanos)
-        || context.findImpairment() != null
+        || context.findTransferReason() != null
         || context.getReplication().getWal().isLowOnSpace()
         || context.getLimits().findExceededLiveLimit() != null) {
       timers.wakeAll();

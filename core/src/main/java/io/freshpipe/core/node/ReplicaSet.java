@@ -134,8 +134,8 @@ final class ReplicaSet {
               storage,
               new RaftListener() {
                 @Override
-                public @Nullable TransferReason findImpairment() {
-                  return acceptsWrites() ? context.findImpairment() : TransferReason.SLOW_WAL;
+                public @Nullable TransferReason findTransferReason() {
+                  return acceptsWrites() ? context.findTransferReason() : TransferReason.SLOW_WAL;
                 }
 
                 @Override

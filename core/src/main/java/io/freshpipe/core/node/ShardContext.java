@@ -294,12 +294,12 @@ final class ShardContext implements PartitionHost, ServingHost {
   }
 
   @Override
-  public @Nullable TransferReason findImpairment() {
+  public @Nullable TransferReason findTransferReason() {
     if (services.isShuttingDown()) {
       return TransferReason.SHUTDOWN;
     }
     return findMetadataFailure() == null
-        ? replication.getHeartbeats().findImpairment()
+        ? replication.getHeartbeats().findTransferReason()
         : TransferReason.METADATA_FAILURE;
   }
 

@@ -1,6 +1,6 @@
 package io.freshpipe.core.partition;
 
-import io.freshpipe.core.history.StoredCopy;
+import io.freshpipe.core.history.DuplicateMatch;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.Request.Write;
 import io.freshpipe.protocol.record.RecordBatch;
@@ -37,11 +37,11 @@ final class Deduplicator {
   private final long logAppendTime;
   private final boolean isLive;
   private int recordIndex = -1;
-  private @Nullable StoredCopy match;
+  private @Nullable DuplicateMatch match;
   private boolean comparesFields;
   // For a record with a masked alias: whether the unmasked identity has an open resend window.
   private boolean isInUnmaskedWindow;
-  private @Nullable StoredCopy unmaskedMatch;
+  private @Nullable DuplicateMatch unmaskedMatch;
 
   /** What the log must store for a record. */
   enum Result {
@@ -130,7 +130,7 @@ final class Deduplicator {
 
   /** Returns whether a masked alias can match the selected record. */
   boolean mayMatchMaskedAlias() {
-    return ids.mayHaveMaskedAliases() || duplicates.findMaskedHistoryCopy(recordIndex) != null;
+    return ids.mayHaveMaskedAliases() || duplicates.findMaskedHistoryMatch(recordIndex) != null;
   }
 
   /**
@@ -141,23 +141,23 @@ final class Deduplicator {
   Result classifyMaskedRecord(RecordCursor masked, boolean isErased) {
     long eventTime = masked.getTimeMillis();
     unmaskedMatch =
-        duplicates.selectCopy(recordIndex, ids.findCopy(eventTime, isLive, logAppendTime));
+        duplicates.selectMatch(recordIndex, ids.findMatch(eventTime, isLive, logAppendTime));
     isInUnmaskedWindow = ids.isInResendWindow(logAppendTime);
     ids.selectIdentity(masked, catalog);
-    StoredCopy maskedMatch =
-        StoredCopy.selectClosest(
-            duplicates.findMaskedHistoryCopy(recordIndex),
-            ids.findCopy(eventTime, isLive, logAppendTime));
+    DuplicateMatch maskedMatch =
+        DuplicateMatch.mergeMatches(
+            duplicates.findMaskedHistoryMatch(recordIndex),
+            ids.findMatch(eventTime, isLive, logAppendTime));
     if (maskedMatch == null && !isErased) {
       selectHashedIdentity();
       return Result.NEW;
     }
-    match = StoredCopy.selectClosest(maskedMatch, unmaskedMatch);
+    match = DuplicateMatch.mergeMatches(maskedMatch, unmaskedMatch);
     return classifyDuplicate(match);
   }
 
   /** Returns the stored records that match the last classified record, or null. */
-  @Nullable StoredCopy getMatch() {
+  @Nullable DuplicateMatch getMatch() {
     return match;
   }
 
@@ -172,7 +172,7 @@ final class Deduplicator {
   }
 
   /** Returns what {@link #classifyMaskedRecord} found under the record's own key, or null. */
-  @Nullable StoredCopy getUnmaskedMatch() {
+  @Nullable DuplicateMatch getUnmaskedMatch() {
     return unmaskedMatch;
   }
 
@@ -236,11 +236,11 @@ final class Deduplicator {
   }
 
   private void findMatch(RecordCursor record) {
-    StoredCopy recentCopy = ids.findCopy(record, isLive, logAppendTime, catalog);
-    match = duplicates.selectCopy(recordIndex, recentCopy);
+    DuplicateMatch recentMatch = ids.findMatch(record, isLive, logAppendTime, catalog);
+    match = duplicates.selectMatch(recordIndex, recentMatch);
   }
 
-  private Result classifyDuplicate(@Nullable StoredCopy copy) {
+  private Result classifyDuplicate(@Nullable DuplicateMatch copy) {
     return isLive && (copy == null || !copy.hasExactLiveCopy())
         ? Result.RETIMED_RESEND
         : Result.EXACT_RESEND;

@@ -123,7 +123,7 @@ final class DuplicateLookups {
             () -> tryUseStore(lookup),
             copies -> {
               if (lookups.contains(lookup) && lookup.isAwaited()) {
-                write.duplicates.setHistoryCopies(searched.mapIndexes(copies));
+                write.duplicates.setHistoryMatches(searched.mapIndexes(copies));
                 onFound.accept(lookup);
               } else {
                 endLookup(lookup);

@@ -1,6 +1,6 @@
 package io.freshpipe.core.partition;
 
-import io.freshpipe.core.history.StoredCopy;
+import io.freshpipe.core.history.DuplicateMatch;
 import io.freshpipe.protocol.message.Request.Write;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.record.RecordBatch;
@@ -15,26 +15,26 @@ import org.jspecify.annotations.Nullable;
 final class DuplicateSet {
   private final BitSet indexes = new BitSet();
   private final List<Response.Duplicate> details = new ArrayList<>();
-  private Map<Integer, StoredCopy> historyCopies = Map.of();
+  private Map<Integer, DuplicateMatch> historyMatches = Map.of();
 
   /** The masked copy of record {@code i} has the index {@code ~i}. */
-  void setHistoryCopies(Map<Integer, StoredCopy> copiesByIndex) {
-    historyCopies = copiesByIndex;
+  void setHistoryMatches(Map<Integer, DuplicateMatch> matchesByIndex) {
+    historyMatches = matchesByIndex;
   }
 
-  @Nullable StoredCopy findMaskedHistoryCopy(int recordIndex) {
-    return historyCopies.isEmpty() ? null : historyCopies.get(~recordIndex);
+  @Nullable DuplicateMatch findMaskedHistoryMatch(int recordIndex) {
+    return historyMatches.isEmpty() ? null : historyMatches.get(~recordIndex);
   }
 
-  @Nullable StoredCopy selectCopy(int recordIndex, @Nullable StoredCopy recentCopy) {
-    return historyCopies.isEmpty()
-        ? recentCopy
-        : StoredCopy.selectClosest(historyCopies.get(recordIndex), recentCopy);
+  @Nullable DuplicateMatch selectMatch(int recordIndex, @Nullable DuplicateMatch recentMatch) {
+    return historyMatches.isEmpty()
+        ? recentMatch
+        : DuplicateMatch.mergeMatches(historyMatches.get(recordIndex), recentMatch);
   }
 
   /** Adds a record that arrives at {@code nowMillis}, and duplicates {@code copy}. */
   void addDuplicate(
-      int recordIndex, StoredCopy copy, boolean isConflict, long nowMillis, Write request) {
+      int recordIndex, DuplicateMatch copy, boolean isConflict, long nowMillis, Write request) {
     long ageMillis =
         copy.maxLogAppendTime() == RecordTimes.UNKNOWN_LOG_APPEND_TIME
             ? Long.MAX_VALUE

@@ -4,10 +4,10 @@ import static io.freshpipe.protocol.catalog.Erasure.TIME_MARGIN_MILLIS;
 
 import io.freshpipe.core.erasure.ErasedIdSelector;
 import io.freshpipe.core.erasure.ErasedRetries;
+import io.freshpipe.core.history.DuplicateMatch;
 import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.history.PartitionHistory;
 import io.freshpipe.core.history.SegmentRange;
-import io.freshpipe.core.history.StoredCopy;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.SlicedTask;
@@ -63,7 +63,7 @@ public final class ErasedIdCollector {
   }
 
   /** See {@link ErasedRetries#addDuplicate}. */
-  void addDuplicate(RecordCursor record, long logAppendTime, StoredCopy copy) {
+  void addDuplicate(RecordCursor record, long logAppendTime, DuplicateMatch copy) {
     if (reportsRetries()) {
       retries.addDuplicate(
           host.getCatalog(), record, logAppendTime, copy.selectLogAppendTime(), copy.isConflict());

@@ -3,7 +3,7 @@ package io.freshpipe.core.partition;
 import io.freshpipe.core.erasure.ErasedFields;
 import io.freshpipe.core.erasure.MaskedAliases;
 import io.freshpipe.core.erasure.RecordEraser;
-import io.freshpipe.core.history.StoredCopy;
+import io.freshpipe.core.history.DuplicateMatch;
 import io.freshpipe.core.partition.Deduplicator.Result;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -57,7 +57,7 @@ final class ErasureFilter {
 
   /** Returns the stored form of a {@code record} that is not suppressed, once it is classified. */
   RecordCursor replaceErasedKeys(RecordCursor record) {
-    StoredCopy match = deduplicator.getMatch();
+    DuplicateMatch match = deduplicator.getMatch();
     FieldValues fields = record;
     if (match != null && match.isConflict()) {
       // The match may have a surrogate, although this record's time is after the erasure.
@@ -88,7 +88,7 @@ final class ErasureFilter {
     }
     if (!isErased) {
       // A masked alias may itself be the resend of a later event, which the log then has.
-      StoredCopy unmaskedMatch = deduplicator.getUnmaskedMatch();
+      DuplicateMatch unmaskedMatch = deduplicator.getUnmaskedMatch();
       if (unmaskedMatch == null) {
         erasedIds.addMaskedDuplicate(record);
       } else {
@@ -105,7 +105,7 @@ final class ErasureFilter {
    * Returns the erasures that precede the arrival of {@code match}, and whose batch is requested.
    * They may cover {@code match} by its event time, although the resend filter lacks its id.
    */
-  private RecordEraser selectAliasEraser(StoredCopy match) {
+  private RecordEraser selectAliasEraser(DuplicateMatch match) {
     return RecordEraser.forRequestedBatch(catalog).withEndTime(match.selectLogAppendTime());
   }
 

@@ -1,8 +1,8 @@
 package io.freshpipe.core.partition;
 
 import io.freshpipe.core.erasure.MaskedAliases;
+import io.freshpipe.core.history.DuplicateMatch;
 import io.freshpipe.core.history.DuplicateQuery;
-import io.freshpipe.core.history.StoredCopy;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.Request.Write;
@@ -52,12 +52,12 @@ final class LookupRecords {
         evictedEndTime);
   }
 
-  /** Returns {@code copies} by the indexes of {@link DuplicateSet#setHistoryCopies}. */
-  Map<Integer, StoredCopy> mapIndexes(Map<Integer, StoredCopy> copies) {
+  /** Returns {@code copies} by the indexes of {@link DuplicateSet#setHistoryMatches}. */
+  Map<Integer, DuplicateMatch> mapIndexes(Map<Integer, DuplicateMatch> copies) {
     if (maskedIndexes.isEmpty()) {
       return copies;
     }
-    Map<Integer, StoredCopy> mapped = new HashMap<>();
+    Map<Integer, DuplicateMatch> mapped = new HashMap<>();
     copies.forEach(
         (index, copy) ->
             mapped.put(

@@ -15,5 +15,5 @@ public interface PartitionHost extends WriteHost {
   boolean hasAdoptedStore();
 
   /** Returns why this node should lead no group, or null. */
-  @Nullable TransferReason findImpairment();
+  @Nullable TransferReason findTransferReason();
 }

@@ -280,7 +280,7 @@ public final class PartitionLog implements RaftListener, WritableLog, ArchivedLo
   public boolean tryBecomeIdle() {
     boolean isIdle =
         group.isSettled()
-            && findImpairment() == null
+            && findTransferReason() == null
             && !historyUpdater.hasOfferedSnapshot()
             && archiver.isIdle()
             && !host.getSplit().hasChildren()
@@ -500,10 +500,10 @@ public final class PartitionLog implements RaftListener, WritableLog, ArchivedLo
   }
 
   @Override
-  public @Nullable TransferReason findImpairment() {
-    TransferReason nodeImpairment = host.findImpairment();
-    if (nodeImpairment != null) {
-      return nodeImpairment;
+  public @Nullable TransferReason findTransferReason() {
+    TransferReason nodeReason = host.findTransferReason();
+    if (nodeReason != null) {
+      return nodeReason;
     }
     if (publisher.isStalled()) {
       return TransferReason.SLOW_LOG_STAGE;

@@ -2,8 +2,8 @@ package io.freshpipe.core.partition;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.freshpipe.core.history.DuplicateMatch;
 import io.freshpipe.core.history.FieldHasher;
-import io.freshpipe.core.history.StoredCopy;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -215,9 +215,9 @@ final class RecentIds {
    * The backfill slot of a lagged record is no exact live copy here, since a rekey also stores an
    * erased backfill row as a lagged record.
    */
-  @Nullable StoredCopy findCopy(long eventTime, boolean isLive, long nowMillis) {
+  @Nullable DuplicateMatch findMatch(long eventTime, boolean isLive, long nowMillis) {
     readsLaggedFlag = false;
-    return findCopySince(Long.MIN_VALUE, eventTime, isLive, nowMillis);
+    return findMatchSince(Long.MIN_VALUE, eventTime, isLive, nowMillis);
   }
 
   /**
@@ -225,26 +225,26 @@ final class RecentIds {
    * copies that have expired by {@code catalog}, and takes a former encoding of the record for no
    * conflict.
    */
-  @Nullable StoredCopy findCopy(
+  @Nullable DuplicateMatch findMatch(
       RecordCursor record, boolean isLive, long nowMillis, Catalog catalog) {
     long eventTime = record.getTimeMillis();
     readsLaggedFlag = true;
-    StoredCopy copy = findCopySince(Long.MIN_VALUE, eventTime, isLive, nowMillis);
+    DuplicateMatch copy = findMatchSince(Long.MIN_VALUE, eventTime, isLive, nowMillis);
     StreamSchema stream = copy == null ? null : catalog.findStream(record.getStreamId());
     if (stream == null) {
       return copy;
     }
     long minLogAppendTime = stream.getExpiredRecords().findMinLogAppendTime(eventTime);
     if (minLogAppendTime != Long.MIN_VALUE) {
-      copy = findCopySince(minLogAppendTime, eventTime, isLive, nowMillis);
+      copy = findMatchSince(minLogAppendTime, eventTime, isLive, nowMillis);
     }
     if (copy != null && copy.isConflict()) {
       int ownHash = fieldsHash;
       for (int formerHash : FieldHasher.hashFormerEncodings(record, stream)) {
         fieldsHash = formerHash;
         copy =
-            StoredCopy.selectClosest(
-                copy, findCopySince(minLogAppendTime, eventTime, isLive, nowMillis));
+            DuplicateMatch.mergeMatches(
+                copy, findMatchSince(minLogAppendTime, eventTime, isLive, nowMillis));
       }
       fieldsHash = ownHash;
     }
@@ -406,11 +406,11 @@ final class RecentIds {
         + backfillIndex.getReservedBytes();
   }
 
-  private @Nullable StoredCopy findCopySince(
+  private @Nullable DuplicateMatch findMatchSince(
       long minLogAppendTime, long eventTime, boolean isLive, long nowMillis) {
     minCopyLogAppendTime = minLogAppendTime;
     selectSlotHash(eventTime, /* isLive= */ true);
-    StoredCopy copy = probeSlots(null, eventTime, isLive, nowMillis);
+    DuplicateMatch copy = probeSlots(null, eventTime, isLive, nowMillis);
     long secondStart = RecordTimes.computeMinCopyTime(eventTime);
     long maxTime = RecordTimes.computeMaxCopyTime(eventTime);
     if (secondStart != eventTime && secondStart >= minRetryTime && secondStart <= maxRetryTime) {
@@ -491,10 +491,10 @@ final class RecentIds {
     return false;
   }
 
-  /** Returns the closest of {@code knownCopy} and the copies with the selected slot hash. */
-  private @Nullable StoredCopy probeSlots(
-      @Nullable StoredCopy knownCopy, long eventTime, boolean isLive, long nowMillis) {
-    StoredCopy copy = knownCopy;
+  /** Returns the closest of {@code knownMatch} and the copies with the selected slot hash. */
+  private @Nullable DuplicateMatch probeSlots(
+      @Nullable DuplicateMatch knownMatch, long eventTime, boolean isLive, long nowMillis) {
+    DuplicateMatch copy = knownMatch;
     for (index.startSearch(slotHashHigh); findNextSlot(); ) {
       int slot = index.getFoundSlot();
       int flags = slots.getFlags(slot);
@@ -503,13 +503,13 @@ final class RecentIds {
       if (matchesTime
           ? getTimeMillis(flags) >= minCopyLogAppendTime
           : isLive && mayBeResend(slot, eventTime, nowMillis)) {
-        copy = StoredCopy.selectClosest(copy, createCopy(slot, eventTime));
+        copy = DuplicateMatch.mergeMatches(copy, createMatch(slot, eventTime));
       }
     }
     return copy;
   }
 
-  private StoredCopy createCopy(int slot, long eventTime) {
+  private DuplicateMatch createMatch(int slot, long eventTime) {
     int flags = slots.getFlags(slot);
     long details = slots.getDetails(slot);
     boolean isEvent = (details & ALIAS_FLAG) == 0;
@@ -518,7 +518,7 @@ final class RecentIds {
     StoredEvent event = isEvent ? decodeEvent(details, flags) : StoredEvent.UNKNOWN;
     // A copy that was loaded from history has no batch id, so it gets a history lookup's age.
     boolean needsExactAge = batchId == RecordBatch.NO_BATCH_ID && event.logAppendTime() != 0;
-    return new StoredCopy(
+    return new DuplicateMatch(
         ((details ^ fieldsHash) & FIELDS_HASH_MASK) != 0,
         needsExactAge ? event.logAppendTime() : getTimeMillis(flags),
         isExactLiveCopy(slot, eventTime),
@@ -526,7 +526,7 @@ final class RecentIds {
         isEvent,
         /* isInResendWindow= */ false,
         event,
-        StoredCopy.computeMinTime(
+        DuplicateMatch.computeMinTime(
             isEvent
                 ? RecordKind.EVENT
                 : RecordKind.selectAliasKind(batchId == CONFLICT_TAG, (flags & RETRY_FLAG) != 0),

@@ -3,8 +3,8 @@ package io.freshpipe.core.pipeline;
 import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureFunction;
-import io.freshpipe.protocol.catalog.LaterChanges;
 import io.freshpipe.protocol.catalog.Lookup;
+import io.freshpipe.protocol.catalog.PostBackupChanges;
 import io.freshpipe.protocol.catalog.StreamReference;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamTopic;
@@ -86,7 +86,7 @@ public final class PipelineFormatter {
     StreamTopic topic = stream.getTopic();
     List<String> sources = new ArrayList<>(stream.sources());
     sources.remove(topic.getSourceName());
-    sources.removeIf(LaterChanges::isSourceName);
+    sources.removeIf(PostBackupChanges::isSourceName);
     Map<String, Object> keys = new LinkedHashMap<>();
     keys.put("retention", PipelineCompiler.formatDuration(stream.retentionMillis()));
     keys.put("fields", describeFields(stream.fields()));

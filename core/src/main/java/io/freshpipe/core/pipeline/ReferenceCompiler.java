@@ -8,8 +8,8 @@ import io.freshpipe.core.expression.Suggestions;
 import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
-import io.freshpipe.protocol.catalog.LaterChanges;
 import io.freshpipe.protocol.catalog.Lookup;
+import io.freshpipe.protocol.catalog.PostBackupChanges;
 import io.freshpipe.protocol.catalog.StreamReference;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.TableSchema;
@@ -76,7 +76,7 @@ final class ReferenceCompiler {
         .anyMatch(
             source ->
                 !source.equals(stream.getTopic().getSourceName())
-                    && !LaterChanges.isSourceName(source))) {
+                    && !PostBackupChanges.isSourceName(source))) {
       throw new PipelineException(
           prefix
               + "it cannot have 'sources', since a producer does not know its events' keys; use a topic");

@@ -205,7 +205,7 @@ public final class Heartbeats {
   }
 
   /** Returns why the node's disk or network makes it a worse leader than a peer, or null. */
-  public @Nullable TransferReason findImpairment() {
+  public @Nullable TransferReason findTransferReason() {
     if (hasPeerWithFasterWal) {
       return TransferReason.SLOW_WAL;
     }

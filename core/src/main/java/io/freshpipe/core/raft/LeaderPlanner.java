@@ -89,7 +89,7 @@ final class LeaderPlanner {
     if (next != null && (!formsPair || isProbeStoredBy(next, leader))) {
       membershipAppender.accept(next);
     } else if (transfer.canStart(leader, nowNanos)) {
-      TransferReason impairment = listener.findImpairment();
+      TransferReason impairment = listener.findTransferReason();
       if (impairment == TransferReason.SLOW_LOOKUP) {
         host.getHeartbeats().getCapacity().recordSlowLookup(nowNanos);
       }

@@ -15,7 +15,7 @@ final class LeadershipPolicy {
    * Returns the transfer to the most preferred voter that would lead better, or null. An impaired
    * leader first prefers a voter that has spare capacity.
    *
-   * @param impairment the leader's {@link RaftListener#findImpairment}
+   * @param impairment the leader's {@link RaftListener#findTransferReason}
    */
   static @Nullable Transfer selectTransfer(
       RaftHost host,

@@ -62,12 +62,12 @@ public interface RaftListener {
   }
 
   /** Returns the most severe reason why another replica should lead, or null. */
-  default @Nullable TransferReason findImpairment() {
+  default @Nullable TransferReason findTransferReason() {
     return null;
   }
 
   default LeaderEligibility getEligibility() {
-    TransferReason impairment = findImpairment();
+    TransferReason impairment = findTransferReason();
     return impairment == null ? LeaderEligibility.SERVING : impairment.getEligibility();
   }
 

@@ -1,7 +1,7 @@
 package io.freshpipe.core.topic;
 
 import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.catalog.LaterChanges;
+import io.freshpipe.protocol.catalog.PostBackupChanges;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamTopic;
 import java.util.ArrayList;
@@ -11,9 +11,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maintains a catalog's {@link LaterChanges}. They are kept by stream name, since a repeated {@code
- * apply} can assign another id. An entry with a topic change stays until an operator accepts the
- * loss, and any other one until its {@link RestoredTopicHold} ends.
+ * Maintains a catalog's {@link PostBackupChanges}. They are kept by stream name, since a repeated
+ * {@code apply} can assign another id. An entry with a topic change stays until an operator accepts
+ * the loss, and any other one until its {@link RestoredTopicHold} ends.
  */
 public final class LaterTopics {
   /** For this long after an {@code apply}'s time, readers may follow the former catalog. */
@@ -27,12 +27,14 @@ public final class LaterTopics {
    */
   public static Catalog recordChanges(
       Catalog restored, List<Catalog> laterCatalogs, long timeMillis) {
-    Map<String, LaterChanges> changesByName = new HashMap<>(restored.getLaterChanges());
+    Map<String, PostBackupChanges> changesByName = new HashMap<>(restored.getPostBackupChanges());
     for (StreamSchema stream : restored.streams()) {
       List<String> lookupInputs = RestoredTopicHold.listLookupInputs(stream);
       if (stream.getTopic().hasReader() && !lookupInputs.isEmpty()) {
         changesByName.merge(
-            stream.name(), LaterChanges.ofLookupInputs(lookupInputs), LaterChanges::merge);
+            stream.name(),
+            PostBackupChanges.ofLookupInputs(lookupInputs),
+            PostBackupChanges::merge);
       }
     }
     for (Catalog laterCatalog : laterCatalogs) {
@@ -45,11 +47,11 @@ public final class LaterTopics {
               later.name(),
               RestoredTopicHold.describeStream(
                   later, timeMillis, hasTopicChange, hasIgnoredFields(stream, later)),
-              LaterChanges::merge);
+              PostBackupChanges::merge);
         }
       }
     }
-    return updateCatalog(restored.withLaterChanges(changesByName), timeMillis);
+    return updateCatalog(restored.withPostBackupChanges(changesByName), timeMillis);
   }
 
   /**
@@ -61,7 +63,7 @@ public final class LaterTopics {
    */
   public static Catalog recordEndedTopics(
       Catalog restored, List<TopicState> states, long timeMillis) {
-    Map<String, LaterChanges> changesByName = new HashMap<>(restored.getLaterChanges());
+    Map<String, PostBackupChanges> changesByName = new HashMap<>(restored.getPostBackupChanges());
     long minChangeTime = Math.max(0, timeMillis - APPLY_DELAY_MILLIS);
     for (StreamSchema stream : restored.streams()) {
       StreamTopic topic = stream.getTopic();
@@ -73,7 +75,7 @@ public final class LaterTopics {
         changesByName.merge(
             stream.name(),
             RestoredTopicHold.describeStream(stream, timeMillis, hasTopicChange, hasIgnoredFields),
-            LaterChanges::merge);
+            PostBackupChanges::merge);
       }
     }
     return replaceChanges(restored, changesByName);
@@ -81,13 +83,13 @@ public final class LaterTopics {
 
   /** Holds each topic of a restored cold copy, since any stream may have changed after the copy. */
   public static Catalog recordUnknownChanges(Catalog restored) {
-    Map<String, LaterChanges> changesByName = new HashMap<>(restored.getLaterChanges());
+    Map<String, PostBackupChanges> changesByName = new HashMap<>(restored.getPostBackupChanges());
     for (StreamSchema stream : restored.streams()) {
       if (stream.getTopic().hasReader()) {
-        changesByName.merge(stream.name(), LaterChanges.UNKNOWN, LaterChanges::merge);
+        changesByName.merge(stream.name(), PostBackupChanges.UNKNOWN, PostBackupChanges::merge);
       }
     }
-    return restored.withLaterChanges(changesByName);
+    return restored.withPostBackupChanges(changesByName);
   }
 
   /**
@@ -99,27 +101,29 @@ public final class LaterTopics {
    */
   public static Catalog recordRepeatedChanges(
       Catalog previous, Catalog applied, boolean mayRepeatApply) {
-    Map<String, LaterChanges> changesByName = new HashMap<>(applied.getLaterChanges());
+    Map<String, PostBackupChanges> changesByName = new HashMap<>(applied.getPostBackupChanges());
     for (StreamSchema stream : applied.streams()) {
       StreamSchema earlier = previous.findStream(stream.id());
-      LaterChanges changes = changesByName.get(stream.name());
+      PostBackupChanges changes = changesByName.get(stream.name());
       if (changes != null
           && (changes.isUnknown() || changes.lookupInputs() != null)
           && earlier != null
           && earlier.getTopic().hasReader()
           && hasEnded(TopicKey.of(earlier), stream)) {
-        changesByName.merge(stream.name(), LaterChanges.TOPIC_CHANGE, LaterChanges::merge);
+        changesByName.merge(
+            stream.name(), PostBackupChanges.TOPIC_CHANGE, PostBackupChanges::merge);
       }
       if (mayRepeatApply
           && stream.getTopic().hasReader()
           && (earlier == null || !TopicKey.of(earlier).equals(TopicKey.of(stream)))) {
-        changesByName.merge(stream.name(), LaterChanges.UNKNOWN, LaterChanges::merge);
+        changesByName.merge(stream.name(), PostBackupChanges.UNKNOWN, PostBackupChanges::merge);
         if (stream.getTopic().start() == StreamTopic.Start.LATEST) {
-          changesByName.merge(stream.name(), LaterChanges.TOPIC_CHANGE, LaterChanges::merge);
+          changesByName.merge(
+              stream.name(), PostBackupChanges.TOPIC_CHANGE, PostBackupChanges::merge);
         }
       }
     }
-    return applied.withLaterChanges(changesByName);
+    return applied.withPostBackupChanges(changesByName);
   }
 
   private static boolean hasEnded(TopicKey key, StreamSchema stream) {
@@ -160,9 +164,9 @@ public final class LaterTopics {
 
   /** Removes the entries that have ended, and gives each stream with a topic change its source. */
   public static Catalog updateCatalog(Catalog catalog, long timeMillis) {
-    Map<String, LaterChanges> changesByName = new HashMap<>(catalog.getLaterChanges());
+    Map<String, PostBackupChanges> changesByName = new HashMap<>(catalog.getPostBackupChanges());
     for (StreamSchema stream : catalog.streams()) {
-      LaterChanges changes = changesByName.get(stream.name());
+      PostBackupChanges changes = changesByName.get(stream.name());
       if (changes != null
           && !changes.hasTopicChange()
           && RestoredTopicHold.findWaitReason(changes, stream, timeMillis) == null) {
@@ -178,44 +182,45 @@ public final class LaterTopics {
    */
   public static @Nullable Catalog releaseLookupHold(
       Catalog catalog, String streamName, long timeMillis) {
-    Map<String, LaterChanges> changesByName = new HashMap<>(catalog.getLaterChanges());
-    LaterChanges changes = changesByName.get(streamName);
+    Map<String, PostBackupChanges> changesByName = new HashMap<>(catalog.getPostBackupChanges());
+    PostBackupChanges changes = changesByName.get(streamName);
     if (changes == null || changes.lookupInputs() == null) {
       return null;
     }
     changesByName.put(streamName, changes.withoutLookupInputs());
-    return updateCatalog(catalog.withLaterChanges(changesByName), timeMillis);
+    return updateCatalog(catalog.withPostBackupChanges(changesByName), timeMillis);
   }
 
   /** Removes the entry and the source of {@code streamName}. */
   public static Catalog acceptLoss(Catalog catalog, String streamName) {
-    Map<String, LaterChanges> changesByName = new HashMap<>(catalog.getLaterChanges());
+    Map<String, PostBackupChanges> changesByName = new HashMap<>(catalog.getPostBackupChanges());
     changesByName.remove(streamName);
     List<StreamSchema> streams =
         catalog.streams().stream()
             .map(stream -> stream.name().equals(streamName) ? removeSource(stream) : stream)
             .toList();
-    return catalog.withStreams(streams).withLaterChanges(changesByName);
+    return catalog.withStreams(streams).withPostBackupChanges(changesByName);
   }
 
   private static StreamSchema removeSource(StreamSchema stream) {
     List<String> sources = new ArrayList<>(stream.sources());
-    return sources.removeIf(LaterChanges::isSourceName) ? stream.withSources(sources) : stream;
+    return sources.removeIf(PostBackupChanges::isSourceName) ? stream.withSources(sources) : stream;
   }
 
   /** A source without an entry stays, since release 0.3.0 drops only the entry. */
-  private static Catalog replaceChanges(Catalog catalog, Map<String, LaterChanges> changesByName) {
+  private static Catalog replaceChanges(
+      Catalog catalog, Map<String, PostBackupChanges> changesByName) {
     List<StreamSchema> streams = new ArrayList<>();
     for (StreamSchema stream : catalog.streams()) {
       List<String> sources = new ArrayList<>(stream.sources());
-      LaterChanges changes = changesByName.get(stream.name());
+      PostBackupChanges changes = changesByName.get(stream.name());
       if (changes != null
           && changes.hasTopicChange()
-          && sources.stream().noneMatch(LaterChanges::isSourceName)) {
-        sources.add(LaterChanges.SOURCE_NAME);
+          && sources.stream().noneMatch(PostBackupChanges::isSourceName)) {
+        sources.add(PostBackupChanges.SOURCE_NAME);
       }
       streams.add(sources.equals(stream.sources()) ? stream : stream.withSources(sources));
     }
-    return catalog.withStreams(streams).withLaterChanges(changesByName);
+    return catalog.withStreams(streams).withPostBackupChanges(changesByName);
   }
 }

@@ -1,6 +1,6 @@
 package io.freshpipe.core.topic;
 
-import io.freshpipe.protocol.catalog.LaterChanges;
+import io.freshpipe.protocol.catalog.PostBackupChanges;
 import io.freshpipe.protocol.catalog.RetentionGrowth;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import java.time.Instant;
@@ -22,10 +22,10 @@ public final class RestoredTopicHold {
    *
    * @param hasIgnoredFields whether it ignored unknown fields for a part of that time
    */
-  static LaterChanges describeStream(
+  static PostBackupChanges describeStream(
       StreamSchema later, long timeMillis, boolean hasTopicChange, boolean hasIgnoredFields) {
     List<String> lookupInputs = listLookupInputs(later);
-    return new LaterChanges(
+    return new PostBackupChanges(
         listNames(later),
         hasIgnoredFields || !later.rejectsUnknownFields(),
         later.retentionMillis(),
@@ -51,7 +51,7 @@ public final class RestoredTopicHold {
    * too early never ends a hold.
    */
   public static @Nullable String findWaitReason(
-      LaterChanges changes, StreamSchema stream, long timeMillis) {
+      PostBackupChanges changes, StreamSchema stream, long timeMillis) {
     if (changes.lookupInputs() != null) {
       return "the stream's records take values from %s, which may lack the writes since the restored backup; apply any later pipeline change again, resend or backfill those writes, then run 'freshpipe accept-loss %s'"
           .formatted(String.join(" and ", changes.lookupInputs()), stream.name());

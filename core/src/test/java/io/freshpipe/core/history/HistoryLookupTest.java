@@ -62,7 +62,7 @@ class HistoryLookupTest {
     TestEvent event = TestEvent.create("a", "1", START_MILLIS);
     replica.sealBatches(log.appendBatch(START_MILLIS, false, List.of(event)));
 
-    assertThat(replica.findCopy(event, true)).isNotNull();
+    assertThat(replica.findMatch(event, true)).isNotNull();
 
     assertThat(replica.executor.getSubmittedClasses()).endsWith(WorkClass.REPLAY);
     assertThat(replica.executor.getLastJobId()).isEqualTo(TaskExecutor.BACKFILL_JOB_ID);
@@ -73,12 +73,12 @@ class HistoryLookupTest {
     TestEvent event = TestEvent.create("a", "1", START_MILLIS);
     replica.sealBatches(log.appendBatch(START_MILLIS, false, List.of(event)));
     replica.readDurationNanos = 1_000_000;
-    replica.findCopy(event, /* isBackfill= */ false);
+    replica.findMatch(event, /* isBackfill= */ false);
     replica.readDurationNanos = 4_000_000;
-    replica.findCopy(event, /* isBackfill= */ true);
+    replica.findMatch(event, /* isBackfill= */ true);
     long startReadCount = replica.files.getReadCount();
 
-    replica.findCopy(event, /* isBackfill= */ false);
+    replica.findMatch(event, /* isBackfill= */ false);
 
     assertThat(replica.resources.getSlowReadNanos())
         .isPositive()

@@ -228,7 +228,7 @@ class HistoryScalingTest {
   private long countLookupReads(TestReplica replica, long eventTime) {
     long readCount = replica.files.getReadCount();
     assertThat(
-            replica.findCopy(TestEvent.create("hot", "new" + random.nextLong(), eventTime), false))
+            replica.findMatch(TestEvent.create("hot", "new" + random.nextLong(), eventTime), false))
         .isNull();
     return replica.files.getReadCount() - readCount;
   }

@@ -45,7 +45,7 @@ class SparseFilterTest {
     assertThat(replica.findDuplicates(log.events).cardinality()).isEqualTo(log.events.size());
     assertThat(listSegments()).allMatch(segment -> segment.getCachedFilters().size() == 2);
 
-    assertThat(log.events).allMatch(event -> replica.findCopy(event, false) != null);
+    assertThat(log.events).allMatch(event -> replica.findMatch(event, false) != null);
   }
 
   @Test

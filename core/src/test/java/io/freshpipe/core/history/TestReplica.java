@@ -101,17 +101,17 @@ final class TestReplica implements NodeClock, RemoteFiles {
 
   BitSet findDuplicates(List<TestEvent> events, BitSet candidates) {
     BitSet duplicates = new BitSet();
-    findCopies(events, candidates, false).keySet().forEach(duplicates::set);
+    findMatches(events, candidates, false).keySet().forEach(duplicates::set);
     return duplicates;
   }
 
-  StoredCopy findCopy(TestEvent event, boolean isBackfill) {
-    return findCopies(List.of(event), BitSet.valueOf(new long[] {1}), isBackfill).get(0);
+  DuplicateMatch findMatch(TestEvent event, boolean isBackfill) {
+    return findMatches(List.of(event), BitSet.valueOf(new long[] {1}), isBackfill).get(0);
   }
 
-  private Map<Integer, StoredCopy> findCopies(
+  private Map<Integer, DuplicateMatch> findMatches(
       List<TestEvent> events, BitSet candidates, boolean isBackfill) {
-    CompletableFuture<Map<Integer, StoredCopy>> result = new CompletableFuture<>();
+    CompletableFuture<Map<Integer, DuplicateMatch>> result = new CompletableFuture<>();
     history.findDuplicates(
         TestEvent.encodeAll(events).toByteArray(),
         candidates,

@@ -188,7 +188,7 @@ class RecentIdsTest {
 
     ids.discardRecord(eventTime, /* isAlias= */ true);
 
-    assertThat(ids.findCopy(eventTime, false, NOW).hasEvent()).isTrue();
+    assertThat(ids.findMatch(eventTime, false, NOW).hasEvent()).isTrue();
   }
 
   @Test
@@ -229,7 +229,7 @@ class RecentIdsTest {
     for (int i = 0; i < 8000; i++) {
       selectIdentity("c-1", "p-" + i);
       long eventTime = NOW - 400_000 + 101L * i;
-      assertThat(ids.findCopy(eventTime, true, NOW + 200_000).batchId()).isEqualTo(i + 1);
+      assertThat(ids.findMatch(eventTime, true, NOW + 200_000).batchId()).isEqualTo(i + 1);
       assertThat(containsCopy(eventTime + 1, true, NOW + 200_000)).isEqualTo(eventTime % 1000 == 0);
       assertThat(containsCopy(eventTime + (1 << 19), true, NOW + 200_000)).isFalse();
       ids.discardRecord(eventTime, /* isAlias= */ false);
@@ -320,13 +320,13 @@ class RecentIdsTest {
     }
     for (int i = 0; i < 6000; i++) {
       selectIdentity("c-1", "p-" + i, i + i % 2);
-      assertThat(ids.findCopy(NOW, true, NOW).isConflict()).isEqualTo(i % 2 == 1);
+      assertThat(ids.findMatch(NOW, true, NOW).isConflict()).isEqualTo(i % 2 == 1);
       ids.discardRecord(NOW, /* isAlias= */ false);
     }
   }
 
   private boolean containsCopy(long eventTime, boolean isLive, long nowMillis) {
-    return ids.findCopy(eventTime, isLive, nowMillis) != null;
+    return ids.findMatch(eventTime, isLive, nowMillis) != null;
   }
 
   private void selectIdentity(String key, String eventId) {

@@ -38,10 +38,10 @@ class RepeatedBackfillIdTest {
       aliases.addLiveRecord(NOW - i, NOW, RecordKind.RETRY_ALIAS);
     }
     aliases.addLiveRecord(NOW + 999, NOW, RecordKind.RETRY_ALIAS);
-    assertThat(aliases.findCopy(NOW, false, NOW)).isNotNull();
-    assertThat(aliases.findCopy(NOW + 998, true, NOW)).isNull();
+    assertThat(aliases.findMatch(NOW, false, NOW)).isNotNull();
+    assertThat(aliases.findMatch(NOW + 998, true, NOW)).isNull();
     aliases.discardRecord(NOW + 999, /* isAlias= */ true);
-    assertThat(aliases.findCopy(NOW, false, NOW)).isNull();
+    assertThat(aliases.findMatch(NOW, false, NOW)).isNull();
 
     assertSpreadOverShards(aliases, /* isLive= */ true);
   }
@@ -53,7 +53,7 @@ class RepeatedBackfillIdTest {
     }
 
     for (int i = 0; i < ROW_COUNT; i++) {
-      assertThat(ids.findCopy(NOW - 2L * i - 1, false, NOW) != null).isEqualTo(i % 2 == 1);
+      assertThat(ids.findMatch(NOW - 2L * i - 1, false, NOW) != null).isEqualTo(i % 2 == 1);
     }
   }
 

@@ -59,7 +59,7 @@ class HeartbeatsTest {
     first.startTick(nowNanos, latenessMillis * MILLISECOND);
     first.compareWalLatency(wal, nowNanos);
 
-    assertThat(first.findImpairment()).isEqualTo(isSlow ? TransferReason.SLOW_WAL : null);
+    assertThat(first.findTransferReason()).isEqualTo(isSlow ? TransferReason.SLOW_WAL : null);
   }
 
   @Test

@@ -8,7 +8,7 @@ import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.topic.RestoredTopicHold;
-import io.freshpipe.protocol.catalog.LaterChanges;
+import io.freshpipe.protocol.catalog.PostBackupChanges;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -119,7 +119,7 @@ class ColdCopyTopicTest {
           upgraded,
           catalog ->
               catalog
-                  .withLaterChanges(Map.of())
+                  .withPostBackupChanges(Map.of())
                   .withStreams(
                       catalog.streams().stream()
                           .map(stream -> stream.withRetentionSuspension(null))
@@ -129,7 +129,7 @@ class ColdCopyTopicTest {
       upgraded.applyPipeline(
           1, "streams: {refunds: {topic: {cluster: main, name: b, start: latest}}}");
 
-      assertThat(upgraded.cluster.getNewestMetadata().catalog().getLaterChanges()).isEmpty();
+      assertThat(upgraded.cluster.getNewestMetadata().catalog().getPostBackupChanges()).isEmpty();
     }
   }
 
@@ -139,7 +139,7 @@ class ColdCopyTopicTest {
         .catalog()
         .findStream(streamName)
         .sources()
-        .contains(LaterChanges.SOURCE_NAME);
+        .contains(PostBackupChanges.SOURCE_NAME);
   }
 
   private void restoreBackup() throws IOException {
@@ -159,7 +159,7 @@ class ColdCopyTopicTest {
 
   private String findWaitReason(String streamName) {
     ClusterMetadata metadata = test.cluster.findProcess(1).getNode().getMetadata();
-    LaterChanges changes = metadata.findLaterChanges(streamName);
+    PostBackupChanges changes = metadata.findPostBackupChanges(streamName);
     return changes == null
         ? null
         : RestoredTopicHold.findWaitReason(

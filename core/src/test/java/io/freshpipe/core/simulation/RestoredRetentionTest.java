@@ -12,7 +12,7 @@ import io.freshpipe.core.objects.ObjectRepair;
 import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.topic.RestoredTopicHold;
-import io.freshpipe.protocol.catalog.LaterChanges;
+import io.freshpipe.protocol.catalog.PostBackupChanges;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.io.IOException;
@@ -88,7 +88,7 @@ class RestoredRetentionTest {
     String id = createTopicBackup();
     runCommand(new AdminCommand.DropView("newest"));
     applyTopicRetention(original, "35d");
-    LaterChanges held = readLaterChanges(id).get("payments");
+    PostBackupChanges held = readPostBackupChanges(id).get("payments");
 
     try (StoreFixture copy = restoreCluster(id)) {
       assertThat(findWaitReason(held, copy, Duration.ZERO)).contains("retention is now limited");
@@ -102,7 +102,7 @@ class RestoredRetentionTest {
 
       assertThat(findWaitReason(held, copy, Duration.ZERO)).isNull();
       assertThat(writeEvent(copy, createEvent(Duration.ofDays(1)))).isEqualTo(WriteStatus.ACCEPTED);
-      assertThat(copy.test.cluster.getNewestMetadata().catalog().getLaterChanges()).isEmpty();
+      assertThat(copy.test.cluster.getNewestMetadata().catalog().getPostBackupChanges()).isEmpty();
     }
   }
 
@@ -113,8 +113,8 @@ class RestoredRetentionTest {
     String id = createTopicBackup();
     applyTopicRetention(original, "35d");
 
-    assertThat(readLaterChanges(id)).isEmpty();
-    assertThat(readLaterChanges("latest")).isEmpty();
+    assertThat(readPostBackupChanges(id)).isEmpty();
+    assertThat(readPostBackupChanges("latest")).isEmpty();
   }
 
   @Test
@@ -255,11 +255,12 @@ class RestoredRetentionTest {
     cluster.runSeconds(3);
   }
 
-  private Map<String, LaterChanges> readLaterChanges(String id) throws IOException {
-    return store.openRepository().readRestorePoint(id).metadata().catalog().getLaterChanges();
+  private Map<String, PostBackupChanges> readPostBackupChanges(String id) throws IOException {
+    return store.openRepository().readRestorePoint(id).metadata().catalog().getPostBackupChanges();
   }
 
-  private static String findWaitReason(LaterChanges changes, StoreFixture cluster, Duration delay) {
+  private static String findWaitReason(
+      PostBackupChanges changes, StoreFixture cluster, Duration delay) {
     return RestoredTopicHold.findWaitReason(
         changes,
         cluster.test.cluster.getNewestMetadata().catalog().findStream("payments"),

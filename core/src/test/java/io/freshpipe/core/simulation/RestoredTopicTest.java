@@ -16,7 +16,7 @@ import io.freshpipe.core.topic.RestoredTopicHold;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.catalog.LaterChanges;
+import io.freshpipe.protocol.catalog.PostBackupChanges;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ClusterHistory;
 import java.io.IOException;
@@ -67,7 +67,7 @@ class RestoredTopicTest {
 
     acceptLoss(copy, "payments");
     assertThat(readStatus(copy)).isEqualTo(ReadStatus.FRESH);
-    assertThat(getCatalog(copy).getLaterChanges()).isEmpty();
+    assertThat(getCatalog(copy).getPostBackupChanges()).isEmpty();
   }
 
   @ParameterizedTest
@@ -85,7 +85,7 @@ class RestoredTopicTest {
     original.runSeconds(3);
 
     assertThat(readCatalog("latest").findStream("payments").sources())
-        .filteredOn(LaterChanges.SOURCE_NAME::equals)
+        .filteredOn(PostBackupChanges.SOURCE_NAME::equals)
         .hasSize(expectedCount);
   }
 
@@ -96,8 +96,8 @@ class RestoredTopicTest {
     applyStream(original, "payments", "on_unknown_field: reject");
     applyStream(original, "refunds", NEW_STREAM);
 
-    assertThat(readCatalog(id).getLaterChanges()).isEmpty();
-    assertThat(readCatalog("latest").getLaterChanges()).isEmpty();
+    assertThat(readCatalog(id).getPostBackupChanges()).isEmpty();
+    assertThat(readCatalog("latest").getPostBackupChanges()).isEmpty();
   }
 
   @ParameterizedTest
@@ -111,7 +111,7 @@ class RestoredTopicTest {
     listMetadataObjects().forEach(original.store.objects::deleteObject);
     store.writeObject(uploadNames.getLast(), upload);
 
-    assertThat(readCatalog(id).getLaterChanges()).isEmpty();
+    assertThat(readCatalog(id).getPostBackupChanges()).isEmpty();
   }
 
   @ParameterizedTest
@@ -138,7 +138,7 @@ class RestoredTopicTest {
 
     applyStream(copy, "payments", setting);
     assertThat(findWaitReason(copy, "payments")).isNull();
-    assertThat(getCatalog(copy).getLaterChanges()).hasSize(topic.equals("a") ? 0 : 1);
+    assertThat(getCatalog(copy).getPostBackupChanges()).hasSize(topic.equals("a") ? 0 : 1);
   }
 
   @Test
@@ -153,7 +153,8 @@ class RestoredTopicTest {
     applyStream(copy, "refunds", NEW_STREAM);
 
     assertThat(findWaitReason(copy, "logins")).contains("longer retention");
-    assertThat(getCatalog(copy).findStream("logins").sources()).contains(LaterChanges.SOURCE_NAME);
+    assertThat(getCatalog(copy).findStream("logins").sources())
+        .contains(PostBackupChanges.SOURCE_NAME);
     assertThat(getCatalog(copy).findStream("refunds").sources()).isEmpty();
     acceptLoss(copy, "logins");
     assertThat(findWaitReason(copy, "logins")).isNull();
@@ -171,7 +172,7 @@ class RestoredTopicTest {
         .openRepository()
         .setRole(ObjectKey.formatId(history.ids().getFirst()), RestoreRole.REPLACEMENT);
 
-    assertThat(readCatalog(newerId).getLaterChanges()).isEmpty();
+    assertThat(readCatalog(newerId).getPostBackupChanges()).isEmpty();
   }
 
   @ParameterizedTest
@@ -194,7 +195,7 @@ class RestoredTopicTest {
     }
     applyStream(replacement, "payments", "fields: {fee: long}, " + formatTopic(topic));
 
-    assertThat(readCatalog(newerId).getLaterChanges())
+    assertThat(readCatalog(newerId).getPostBackupChanges())
         .hasEntrySatisfying(
             "payments",
             changes -> {
@@ -208,12 +209,12 @@ class RestoredTopicTest {
     String id = createBackup(original);
     applyStream(original, "payments", formatTopic("a"));
     // Release 0.3.0 drops laterChanges and keeps the source.
-    Catalog catalog = readCatalog(id).withLaterChanges(Map.of());
+    Catalog catalog = readCatalog(id).withPostBackupChanges(Map.of());
 
     assertThat(LaterTopics.updateCatalog(catalog, 0).findStream("payments").sources())
-        .contains(LaterChanges.SOURCE_NAME);
+        .contains(PostBackupChanges.SOURCE_NAME);
     assertThat(LaterTopics.acceptLoss(catalog, "refunds").findStream("payments").sources())
-        .contains(LaterChanges.SOURCE_NAME);
+        .contains(PostBackupChanges.SOURCE_NAME);
     assertThat(LaterTopics.acceptLoss(catalog, "payments").findStream("payments").sources())
         .isEmpty();
   }
@@ -229,7 +230,7 @@ class RestoredTopicTest {
 
     assertThat(findWaitReason(copy, "payments")).contains("on_unknown_field: ignore");
     applyStream(copy, "payments", "on_unknown_field: ignore");
-    assertThat(getCatalog(copy).getLaterChanges()).isEmpty();
+    assertThat(getCatalog(copy).getPostBackupChanges()).isEmpty();
   }
 
   @ParameterizedTest
@@ -275,7 +276,7 @@ class RestoredTopicTest {
     String id = createBackup(original);
     applyStream(original, "refunds", NEW_STREAM);
 
-    assertThat(readCatalog(id).getLaterChanges()).isEmpty();
+    assertThat(readCatalog(id).getPostBackupChanges()).isEmpty();
   }
 
   @ParameterizedTest
@@ -293,7 +294,7 @@ class RestoredTopicTest {
     applyStreamInLostSeconds(formatTopic("a"), formatTopic("none"));
 
     assertThat(readCatalog("latest").findStream("payments").sources())
-        .contains(LaterChanges.SOURCE_NAME);
+        .contains(PostBackupChanges.SOURCE_NAME);
   }
 
   @Test
@@ -302,16 +303,16 @@ class RestoredTopicTest {
     applyStream(original, "payments", formatTopic("none"));
     original.runSeconds(3);
 
-    assertThat(readCatalog("latest").getLaterChanges()).isEmpty();
+    assertThat(readCatalog("latest").getPostBackupChanges()).isEmpty();
   }
 
   @Test
   void sourceCanBeRetiredByAReleaseWithoutLaterChanges() throws IOException {
     String id = createBackup(original);
     applyStream(original, "payments", formatTopic("a"));
-    Catalog catalog = readCatalog(id).withLaterChanges(Map.of());
+    Catalog catalog = readCatalog(id).withPostBackupChanges(Map.of());
     String pipeline =
-        "streams: {payments: {retired_sources: ['%s']}}".formatted(LaterChanges.SOURCE_NAME);
+        "streams: {payments: {retired_sources: ['%s']}}".formatted(PostBackupChanges.SOURCE_NAME);
 
     assertThat(catalog.findStream("payments").sources()).isNotEmpty();
     assertThat(PipelineCompiler.apply(catalog, pipeline, 0).catalog().findStream("payments"))
@@ -324,7 +325,8 @@ class RestoredTopicTest {
     applyStream(original, "payments", formatTopic("a"));
     StoreFixture copy = restoreCluster(id);
 
-    applyStream(copy, "payments", "retired_sources: ['%s']".formatted(LaterChanges.SOURCE_NAME));
+    applyStream(
+        copy, "payments", "retired_sources: ['%s']".formatted(PostBackupChanges.SOURCE_NAME));
 
     assertThat(readStatus(copy)).isNotEqualTo(ReadStatus.FRESH);
   }
@@ -351,7 +353,7 @@ class RestoredTopicTest {
         .contains("table shops", "resend", "freshpipe accept-loss payments");
 
     acceptLoss(copy, "payments");
-    assertThat(getCatalog(copy).getLaterChanges()).isEmpty();
+    assertThat(getCatalog(copy).getPostBackupChanges()).isEmpty();
   }
 
   @Test
@@ -364,7 +366,7 @@ class RestoredTopicTest {
     StoreFixture copy = restoreCluster(createBackup(original));
 
     assertThat(findWaitReason(copy, "refunds")).contains("stream payments");
-    assertThat(getCatalog(copy).getLaterChanges()).containsOnlyKeys("refunds");
+    assertThat(getCatalog(copy).getPostBackupChanges()).containsOnlyKeys("refunds");
     assertThat(readStatus(copy)).isEqualTo(ReadStatus.FRESH);
   }
 
@@ -372,10 +374,10 @@ class RestoredTopicTest {
   void streamWithoutATopicOrAnActiveLookupDoesNotWait() throws IOException {
     applyTable(original);
     applyStream(original, "payments", LOOKUP);
-    assertThat(readCatalog(createBackup(original)).getLaterChanges()).isEmpty();
+    assertThat(readCatalog(createBackup(original)).getPostBackupChanges()).isEmpty();
 
     applyStream(original, "payments", "lookups: {category: none}, " + formatTopic("a"));
-    assertThat(readCatalog(createBackup(original)).getLaterChanges()).isEmpty();
+    assertThat(readCatalog(createBackup(original)).getPostBackupChanges()).isEmpty();
   }
 
   @Test
@@ -474,7 +476,7 @@ class RestoredTopicTest {
 
   private static String findWaitReason(StoreFixture cluster, String streamName) {
     Catalog catalog = getCatalog(cluster);
-    LaterChanges changes = catalog.getLaterChanges().get(streamName);
+    PostBackupChanges changes = catalog.getPostBackupChanges().get(streamName);
     return changes == null
         ? null
         : RestoredTopicHold.findWaitReason(

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *     useless
  * @param erasures null if there never was one, and in a client's catalog
  * @param evaluationRules null until a view needs them, and in a client's catalog
- * @param laterChanges by stream name; null if a restore left none, and in a client's catalog
+ * @param laterChanges by stream name; null if a restore left none, and in a client's catalog. Its
+ *     name is part of the stored format.
  */
 public record Catalog(
     List<StreamSchema> streams,
@@ -29,7 +30,7 @@ public record Catalog(
     @Nullable Regrouping regrouping,
     @Nullable Erasures erasures,
     @Nullable EvaluationRules evaluationRules,
-    @Nullable Map<String, LaterChanges> laterChanges) {
+    @Nullable Map<String, PostBackupChanges> laterChanges) {
   public static final Catalog EMPTY = new Catalog(List.of(), List.of(), 1);
 
   /** The version number that selects a view's active version. */
@@ -179,7 +180,7 @@ public record Catalog(
         laterChanges);
   }
 
-  public Catalog withLaterChanges(Map<String, LaterChanges> newChanges) {
+  public Catalog withPostBackupChanges(Map<String, PostBackupChanges> newChanges) {
     return new Catalog(
         streams,
         views,
@@ -193,7 +194,7 @@ public record Catalog(
         newChanges);
   }
 
-  public Map<String, LaterChanges> getLaterChanges() {
+  public Map<String, PostBackupChanges> getPostBackupChanges() {
     return laterChanges == null ? Map.of() : laterChanges;
   }
 

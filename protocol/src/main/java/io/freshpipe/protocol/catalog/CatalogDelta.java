@@ -33,7 +33,7 @@ public record CatalogDelta(
     @Nullable Regrouping regrouping,
     @Nullable Erasures erasures,
     @Nullable EvaluationRules evaluationRules,
-    @Nullable Map<String, LaterChanges> laterChanges) {
+    @Nullable Map<String, PostBackupChanges> laterChanges) {
 
   public static CatalogDelta between(Catalog base, Catalog target) {
     Set<Catalog.DroppedVersion> keptVersions = new HashSet<>(target.droppedVersions());
@@ -58,7 +58,9 @@ public record CatalogDelta(
         base.getEvaluationRules().equals(target.getEvaluationRules())
             ? null
             : target.getEvaluationRules(),
-        base.getLaterChanges().equals(target.getLaterChanges()) ? null : target.getLaterChanges());
+        base.getPostBackupChanges().equals(target.getPostBackupChanges())
+            ? null
+            : target.getPostBackupChanges());
   }
 
   public CatalogDelta withStreams(List<StreamSchema> newStreams) {

@@ -65,7 +65,7 @@ public interface NodeGateway extends DataGateway {
    * Returns whether a restore has later changes for {@code streamName}, including those of a cold
    * copy that the catalog does not have yet.
    */
-  boolean hasLaterChanges(String streamName);
+  boolean hasPostBackupChanges(String streamName);
 
   /** Returns the metadata's feature level, or 0 until the node has metadata. */
   int getFeatureLevel();

@@ -203,9 +203,9 @@ public final class EventLoopGateway implements NodeGateway {
   }
 
   @Override
-  public boolean hasLaterChanges(String streamName) {
+  public boolean hasPostBackupChanges(String streamName) {
     ClusterMetadata metadata = node.getMetadata();
-    return metadata != null && metadata.findLaterChanges(streamName) != null;
+    return metadata != null && metadata.findPostBackupChanges(streamName) != null;
   }
 
   @Override

@@ -12,7 +12,7 @@ import io.freshpipe.core.control.ReadCounts;
 import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.topic.TopicReaderStatus;
-import io.freshpipe.protocol.catalog.LaterChanges;
+import io.freshpipe.protocol.catalog.PostBackupChanges;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Stage;
@@ -332,7 +332,7 @@ final class StatusProblems {
   private void addSource(SourceWatermarks.Status source) {
     String subject = "Source " + source.stream() + "/" + source.source();
     Long ageMillis = source.ageMillis();
-    if (LaterChanges.isSourceName(source.source())) {
+    if (PostBackupChanges.isSourceName(source.source())) {
       addProblem(
           Severity.CRITICAL,
           "The views of stream %s are stale, since its topic was added, replaced or removed after the restored backup, and records may be missing; apply those changes in order, each once the source of the former topic is on time, backfill what was skipped or deleted, then run 'freshpipe accept-loss %s'"

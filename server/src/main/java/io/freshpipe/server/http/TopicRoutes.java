@@ -9,7 +9,7 @@ import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.catalog.LaterChanges;
+import io.freshpipe.protocol.catalog.PostBackupChanges;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamTopic;
 import io.freshpipe.server.config.KafkaClusterConfig;
@@ -117,9 +117,9 @@ final class TopicRoutes {
     // Release 0.3.0 drops laterChanges and keeps the source.
     boolean hasRestoreLoss =
         stream == null
-            ? catalog.getLaterChanges().containsKey(name)
-            : node.hasLaterChanges(name)
-                || stream.sources().stream().anyMatch(LaterChanges::isSourceName);
+            ? catalog.getPostBackupChanges().containsKey(name)
+            : node.hasPostBackupChanges(name)
+                || stream.sources().stream().anyMatch(PostBackupChanges::isSourceName);
     if (stream == null || stream.getTopic().cluster().isEmpty()) {
       if (hasRestoreLoss) {
         return acceptRestoreLoss(name);

@@ -11,7 +11,7 @@ import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.protocol.catalog.Erasures;
-import io.freshpipe.protocol.catalog.LaterChanges;
+import io.freshpipe.protocol.catalog.PostBackupChanges;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.Response;
@@ -250,8 +250,9 @@ final class NodeReaderHost implements ReaderHost {
   }
 
   @Override
-  public @Nullable LaterChanges findLaterChanges() {
-    return Objects.requireNonNull(services.backend().getMetadata()).findLaterChanges(stream.name());
+  public @Nullable PostBackupChanges findPostBackupChanges() {
+    return Objects.requireNonNull(services.backend().getMetadata())
+        .findPostBackupChanges(stream.name());
   }
 
   /** Returns the stream in the node's catalog, or null unless it still reads this topic. */

@@ -5,7 +5,7 @@ import io.freshpipe.client.RowEncoder;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.topic.TopicCommand;
-import io.freshpipe.protocol.catalog.LaterChanges;
+import io.freshpipe.protocol.catalog.PostBackupChanges;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.SourceProgress;
@@ -52,7 +52,7 @@ interface ReaderHost {
   StreamSchema getCurrentStream();
 
   /** Returns the stream's entry in the node's current catalog, or null. */
-  @Nullable LaterChanges findLaterChanges();
+  @Nullable PostBackupChanges findPostBackupChanges();
 
   /** Returns whether the catalog awaits the end time of the topic's initial load. */
   boolean hasOpenLoad();

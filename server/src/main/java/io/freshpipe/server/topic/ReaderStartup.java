@@ -5,7 +5,7 @@ import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicPosition;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.core.topic.TopicState.LoadRange;
-import io.freshpipe.protocol.catalog.LaterChanges;
+import io.freshpipe.protocol.catalog.PostBackupChanges;
 import io.freshpipe.protocol.catalog.StreamTopic;
 import java.util.HashMap;
 import java.util.Map;
@@ -37,7 +37,7 @@ final class ReaderStartup {
    * start is stored by then, so {@code start: latest} skips no record during the hold.
    */
   private static CompletableFuture<?> checkHold(ReaderContext context) {
-    LaterChanges changes = context.host().findLaterChanges();
+    PostBackupChanges changes = context.host().findPostBackupChanges();
     if (changes == null) {
       return CompletableFuture.completedFuture(null);
     }

@@ -6,12 +6,13 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 
 /**
- * Applies a {@link StandbyRule} to each part after a node's own, for as long as the previous one
- * has needed a standby. So a silent part has a standby even if its predecessors are silent too.
+ * Applies a {@link TopicReaderFailover} to each part after a node's own, for as long as the
+ * previous one has needed a standby. So a silent part has a standby even if its predecessors are
+ * silent too.
  */
 final class StandbyChain {
   // By distance from the own part, minus 1.
-  private final List<StandbyRule> rules = new ArrayList<>();
+  private final List<TopicReaderFailover> rules = new ArrayList<>();
   private List<SourcePart> selectedParts = List.of();
   private List<SourcePart> endedParts = List.of();
 
@@ -20,7 +21,10 @@ final class StandbyChain {
     return endedParts;
   }
 
-  /** Returns the parts that the node reads as a standby. See {@link StandbyRule#updateClaims}. */
+  /**
+   * Returns the parts that the node reads as a standby. See {@link
+   * TopicReaderFailover#updateClaims}.
+   */
   List<SourcePart> selectParts(
       SourcePart ownPart,
       ToLongFunction<SourcePart> getClaim,
@@ -29,9 +33,9 @@ final class StandbyChain {
     List<SourcePart> parts = new ArrayList<>();
     for (int distance = 1; distance < ownPart.count(); distance++) {
       if (rules.size() < distance) {
-        rules.add(new StandbyRule(nowNanos));
+        rules.add(new TopicReaderFailover(nowNanos));
       }
-      StandbyRule rule = rules.get(distance - 1);
+      TopicReaderFailover rule = rules.get(distance - 1);
       SourcePart part =
           new SourcePart((ownPart.index() + distance) % ownPart.count(), ownPart.count());
       long claim = getClaim.applyAsLong(part);

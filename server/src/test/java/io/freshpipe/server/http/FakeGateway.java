@@ -177,8 +177,8 @@ final class FakeGateway implements NodeGateway {
   }
 
   @Override
-  public boolean hasLaterChanges(String streamName) {
-    return awaitsTopicHolds || catalog.getLaterChanges().containsKey(streamName);
+  public boolean hasPostBackupChanges(String streamName) {
+    return awaitsTopicHolds || catalog.getPostBackupChanges().containsKey(streamName);
   }
 
   @Override

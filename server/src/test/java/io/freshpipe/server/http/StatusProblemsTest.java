@@ -10,7 +10,7 @@ import io.freshpipe.core.control.NodeState;
 import io.freshpipe.core.control.ReadCounts;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.split.PartitionSplit;
-import io.freshpipe.protocol.catalog.LaterChanges;
+import io.freshpipe.protocol.catalog.PostBackupChanges;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Stage;
@@ -145,7 +145,7 @@ class StatusProblemsTest {
         new ClusterStatus("test", 1, 4, 1, null, List.of(), List.of(), List.of());
     SourceWatermarks.Status source =
         new SourceWatermarks.Status(
-            "payments", LaterChanges.SOURCE_NAME, null, null, true, List.of());
+            "payments", PostBackupChanges.SOURCE_NAME, null, null, true, List.of());
 
     assertThat(StatusProblems.listProblems(status, List.of(source)).getFirst().message())
         .contains("after the restored backup", "freshpipe accept-loss payments");

@@ -43,7 +43,7 @@ final class TopicRoutesTest {
   @ValueSource(strings = {"none", "{cluster: main, name: former}"})
   void acceptsTheRestoreLossAfterARollbackDroppedLaterChanges(String topic) {
     restoreCatalog(topic);
-    node.catalog = node.catalog.withLaterChanges(Map.of());
+    node.catalog = node.catalog.withPostBackupChanges(Map.of());
     acceptLoss();
 
     assertThat(node.received).containsExactly(ACCEPT_RESTORE_LOSS);

@@ -38,7 +38,7 @@ class ReaderStartupTest {
     assertThat(startTopic(start).exceptionNow()).hasMessageContaining("[fee]");
     TopicState state = host.store.applyCommand(new TopicCommand.Load(SimulatedHost.KEY));
 
-    host.catalog = later.withLaterChanges(host.catalog.getLaterChanges());
+    host.catalog = later.withPostBackupChanges(host.catalog.getPostBackupChanges());
 
     assertThat(startTopic(start).resultNow()).isEqualTo(state);
   }

@@ -14,7 +14,7 @@ import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.core.topic.TopicStore;
 import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.catalog.LaterChanges;
+import io.freshpipe.protocol.catalog.PostBackupChanges;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.RoutingTable;
@@ -250,8 +250,8 @@ final class SimulatedHost implements ReaderHost {
   }
 
   @Override
-  public LaterChanges findLaterChanges() {
-    return catalog.getLaterChanges().get(getCurrentStream().name());
+  public PostBackupChanges findPostBackupChanges() {
+    return catalog.getPostBackupChanges().get(getCurrentStream().name());
   }
 
   @Override

@@ -467,7 +467,7 @@ class TopicSimulationTest {
     time.runFor(4000);
     assertThat(host.store.listStates().getFirst().positions()).isEqualTo(state.positions());
 
-    host.catalog = later.withLaterChanges(host.catalog.getLaterChanges());
+    host.catalog = later.withPostBackupChanges(host.catalog.getPostBackupChanges());
     time.runFor(4000);
     assertRecovery();
   }

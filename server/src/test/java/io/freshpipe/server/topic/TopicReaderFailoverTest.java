@@ -9,10 +9,11 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class StandbyRuleTest {
+class TopicReaderFailoverTest {
   @Test
   void runsForOneLeaseAfterOnlyTheNextPartWasSilent() {
-    assertThat(listStandbyMillis(millis -> millis, StandbyRuleTest::computeInterruptedClaim))
+    assertThat(
+            listStandbyMillis(millis -> millis, TopicReaderFailoverTest::computeInterruptedClaim))
         .startsWith(3100L)
         .endsWith(14_800L);
   }
@@ -21,7 +22,7 @@ class StandbyRuleTest {
   void ignoresACommonOutageAndAnInitialLoad() {
     assertThat(
             listStandbyMillis(
-                StandbyRuleTest::computeInterruptedClaim,
+                TopicReaderFailoverTest::computeInterruptedClaim,
                 millis -> computeInterruptedClaim(millis - 300)))
         .isEmpty();
     assertThat(listStandbyMillis(millis -> millis, _ -> 0)).isEmpty();
@@ -84,7 +85,7 @@ class StandbyRuleTest {
 
   private static List<Long> listStandbyMillis(
       LongUnaryOperator ownClaims, LongUnaryOperator nextClaims, LongUnaryOperator nextOffsetSums) {
-    StandbyRule rule = new StandbyRule(0);
+    TopicReaderFailover rule = new TopicReaderFailover(0);
     return LongStream.range(0, 200)
         .map(step -> 100 * step)
         .filter(

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * resumes them after a short silence. A part makes no claim before its initial load has ended, so
  * there its stored positions show whether it is read, and the standby stays until the first claim.
  */
-final class StandbyRule {
+final class TopicReaderFailover {
   private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
   private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -27,7 +27,7 @@ final class StandbyRule {
   private long silenceStartNanos;
   private long leaseEndNanos;
 
-  StandbyRule(long nowNanos) {
+  TopicReaderFailover(long nowNanos) {
     ownClaimNanos = nowNanos;
     silenceStartNanos = nowNanos;
     leaseEndNanos = nowNanos;

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class StoredCopyTest {
+class DuplicateMatchTest {
   private static final long SECOND_START = START_MILLIS - 1000;
 
   private final TestLog log = new TestLog();
@@ -28,25 +28,26 @@ class StoredCopyTest {
       replica.sealBatches(log.batches);
     }
 
-    assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START, "blocked", 5L), true))
+    assertThat(replica.findMatch(TestEvent.create("a", "live", SECOND_START, "blocked", 5L), true))
         .usingRecursiveComparison()
         .ignoringFields("event", "minTime")
-        .isEqualTo(new StoredCopy(false, 0));
-    assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START, "blocked", 6L), true))
+        .isEqualTo(new DuplicateMatch(false, 0));
+    assertThat(replica.findMatch(TestEvent.create("a", "live", SECOND_START, "blocked", 6L), true))
         .usingRecursiveComparison()
         .ignoringFields("event", "minTime")
-        .isEqualTo(new StoredCopy(true, 0));
-    assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START), false))
+        .isEqualTo(new DuplicateMatch(true, 0));
+    assertThat(replica.findMatch(TestEvent.create("a", "live", SECOND_START), false))
         .usingRecursiveComparison()
         .ignoringFields("event", "minTime")
-        .isEqualTo(new StoredCopy(true, 0));
-    assertThat(replica.findCopy(TestEvent.create("a", "imported", SECOND_START), false))
+        .isEqualTo(new DuplicateMatch(true, 0));
+    assertThat(replica.findMatch(TestEvent.create("a", "imported", SECOND_START), false))
         .isNotNull();
-    assertThat(replica.findCopy(TestEvent.create("a", "imported", SECOND_START), true)).isNotNull();
+    assertThat(replica.findMatch(TestEvent.create("a", "imported", SECOND_START), true))
+        .isNotNull();
     for (long difference : new long[] {-1000, 1, 1000}) {
-      assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START + difference), true))
+      assertThat(replica.findMatch(TestEvent.create("a", "live", SECOND_START + difference), true))
           .isNull();
-      assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START + difference), false))
+      assertThat(replica.findMatch(TestEvent.create("a", "live", SECOND_START + difference), false))
           .isNull();
     }
     assertThat(replica.findDuplicates(log.events).cardinality()).isEqualTo(3);
@@ -81,7 +82,7 @@ class StoredCopyTest {
     TestReplica replica = LogAppendTimeTest.createVersion2Replica(log);
     List<Integer> versions = new ArrayList<>();
     for (long eventTime : new long[] {SECOND_START + 250, SECOND_START, SECOND_START}) {
-      assertThat(replica.findCopy(TestEvent.create("a", "live", eventTime), true)).isNotNull();
+      assertThat(replica.findMatch(TestEvent.create("a", "live", eventTime), true)).isNotNull();
       replica.runTicks(2, 3, START_MILLIS + 600_000);
       versions.add(
           replica
@@ -109,13 +110,13 @@ class StoredCopyTest {
     }
 
     for (long amount = 1; amount <= 2; amount++) {
-      assertThat(replica.findCopy(TestEvent.create("a", "1", SECOND_START, amount, null), true))
+      assertThat(replica.findMatch(TestEvent.create("a", "1", SECOND_START, amount, null), true))
           .usingRecursiveComparison()
           .ignoringFields("event", "minTime")
-          .isEqualTo(new StoredCopy(false, START_MILLIS + amount));
+          .isEqualTo(new DuplicateMatch(false, START_MILLIS + amount));
     }
     assertThat(
-            replica.findCopy(TestEvent.create("a", "1", SECOND_START, 1L, 0L), true).isConflict())
+            replica.findMatch(TestEvent.create("a", "1", SECOND_START, 1L, 0L), true).isConflict())
         .isTrue();
   }
 
@@ -155,11 +156,11 @@ class StoredCopyTest {
 
     for (String id : List.of("row", "live")) {
       for (boolean isBackfill : new boolean[] {false, true}) {
-        assertThat(replica.findCopy(TestEvent.create("a", id, SECOND_START + 999), isBackfill))
+        assertThat(replica.findMatch(TestEvent.create("a", id, SECOND_START + 999), isBackfill))
             .isNotNull();
-        assertThat(replica.findCopy(TestEvent.create("a", id, SECOND_START + 1000), isBackfill))
+        assertThat(replica.findMatch(TestEvent.create("a", id, SECOND_START + 1000), isBackfill))
             .isNull();
-        assertThat(replica.findCopy(TestEvent.create("a", id, SECOND_START - 1), isBackfill))
+        assertThat(replica.findMatch(TestEvent.create("a", id, SECOND_START - 1), isBackfill))
             .isNull();
       }
     }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     the operator has resent them. It is null instead of empty, since the encoding of an entry
  *     without any is part of earlier restores' ids.
  */
-public record LaterChanges(
+public record PostBackupChanges(
     List<String> names,
     boolean ignoresUnknownFields,
     long retentionMillis,
@@ -26,11 +26,12 @@ public record LaterChanges(
     boolean hasTopicChange,
     boolean isUnknown,
     @Nullable List<String> lookupInputs) {
-  public static final LaterChanges UNKNOWN =
-      new LaterChanges(List.of(), false, 0, Long.MAX_VALUE, false, /* isUnknown= */ true, null);
+  public static final PostBackupChanges UNKNOWN =
+      new PostBackupChanges(
+          List.of(), false, 0, Long.MAX_VALUE, false, /* isUnknown= */ true, null);
 
-  public static final LaterChanges TOPIC_CHANGE =
-      new LaterChanges(
+  public static final PostBackupChanges TOPIC_CHANGE =
+      new PostBackupChanges(
           List.of(), false, 0, Long.MAX_VALUE, /* hasTopicChange= */ true, false, null);
 
   /**
@@ -40,8 +41,8 @@ public record LaterChanges(
    */
   public static final String SOURCE_NAME = "restore.topics";
 
-  public static LaterChanges ofLookupInputs(List<String> lookupInputs) {
-    return new LaterChanges(List.of(), false, 0, Long.MAX_VALUE, false, false, lookupInputs);
+  public static PostBackupChanges ofLookupInputs(List<String> lookupInputs) {
+    return new PostBackupChanges(List.of(), false, 0, Long.MAX_VALUE, false, false, lookupInputs);
   }
 
   /** Also accepts the name that earlier builds of 0.4.0 have stored. */
@@ -49,8 +50,8 @@ public record LaterChanges(
     return name.equals(SOURCE_NAME) || name.equals("restore:topics");
   }
 
-  public LaterChanges merge(LaterChanges other) {
-    return new LaterChanges(
+  public PostBackupChanges merge(PostBackupChanges other) {
+    return new PostBackupChanges(
         Stream.concat(names.stream(), other.names.stream()).distinct().toList(),
         ignoresUnknownFields || other.ignoresUnknownFields,
         Math.max(retentionMillis, other.retentionMillis),
@@ -65,8 +66,8 @@ public record LaterChanges(
                 .toList());
   }
 
-  public LaterChanges withoutLookupInputs() {
-    return new LaterChanges(
+  public PostBackupChanges withoutLookupInputs() {
+    return new PostBackupChanges(
         names,
         ignoresUnknownFields,
         retentionMillis,

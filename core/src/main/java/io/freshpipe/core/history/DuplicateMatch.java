@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param event the closest copy that is no alias
  * @param minTime the lowest {@link #computeMinTime} of the copies that were found
  */
-public record StoredCopy(
+public record DuplicateMatch(
     boolean isConflict,
     long maxLogAppendTime,
     boolean hasExactLiveCopy,
@@ -29,7 +29,7 @@ public record StoredCopy(
     long minTime) {
   private static final long UNKNOWN_TIME = Long.MAX_VALUE;
 
-  public StoredCopy(boolean isConflict, long maxLogAppendTime) {
+  public DuplicateMatch(boolean isConflict, long maxLogAppendTime) {
     this(
         isConflict,
         maxLogAppendTime,
@@ -65,14 +65,14 @@ public record StoredCopy(
   }
 
   /** Returns a copy with equal fields if there is one, and otherwise any. */
-  public static @Nullable StoredCopy selectClosest(
-      @Nullable StoredCopy left, @Nullable StoredCopy right) {
+  public static @Nullable DuplicateMatch mergeMatches(
+      @Nullable DuplicateMatch left, @Nullable DuplicateMatch right) {
     if (left == null || right == null) {
       return left == null ? right : left;
     }
-    StoredCopy closest = left.isConflict ? right : left;
-    StoredCopy other = left.isConflict ? left : right;
-    return new StoredCopy(
+    DuplicateMatch closest = left.isConflict ? right : left;
+    DuplicateMatch other = left.isConflict ? left : right;
+    return new DuplicateMatch(
         closest.isConflict,
         closest.maxLogAppendTime,
         left.hasExactLiveCopy || right.hasExactLiveCopy,
