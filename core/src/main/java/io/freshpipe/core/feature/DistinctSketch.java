@@ -7,6 +7,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.ExpiredRecords;
 import io.freshpipe.protocol.catalog.FieldType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,8 @@ final class DistinctSketch implements BucketMap.RaiseListener {
 
   private final Window window;
   private final List<BucketMap> levels = new ArrayList<>();
+  // Where there is one, it has the level's entries.
+  private final @Nullable DenseRegisters[] denseLevels = new DenseRegisters[PREFETCHED_LEVEL_COUNT];
   private final BucketSeries couponCounts;
   private final BucketPage total = COUNT_LAYOUT.createPage();
   private long firstBucket;
@@ -72,6 +75,7 @@ final class DistinctSketch implements BucketMap.RaiseListener {
   /** Empties the sketch. */
   void reset(long evictionTime) {
     levels.forEach(BucketMap::clear);
+    Arrays.fill(denseLevels, null);
     filter = null;
     couponCounts.reset(evictionTime);
     setEvictionTime(evictionTime);
@@ -93,21 +97,51 @@ final class DistinctSketch implements BucketMap.RaiseListener {
   long prefetchEntries() {
     long checksum = couponCounts.prefetchEntries() + total.cells[0];
     for (int level = 0; level < Math.min(levels.size(), PREFETCHED_LEVEL_COUNT); level++) {
-      checksum += levels.get(level).prefetchEntries();
+      checksum += denseLevels[level] == null ? levels.get(level).prefetchEntries() : 0;
     }
     return checksum;
   }
 
   void addOccurrence(long fingerprint, long bucket, SectionScratch scratch) {
     int coupon = computeCoupon(fingerprint);
-    raiseRegister(getLevel(coupon / REGISTER_COUNT), coupon % REGISTER_COUNT, bucket, scratch);
+    int level = coupon / REGISTER_COUNT;
+    DenseRegisters dense = level < denseLevels.length ? denseLevels[level] : null;
+    if (dense != null && dense.canStore(bucket)) {
+      long previousBucket = dense.raiseBucket(coupon % REGISTER_COUNT, bucket);
+      if (bucket > previousBucket) {
+        onBucketRaised(previousBucket, bucket);
+      }
+      return;
+    }
+    if (dense != null) {
+      packDenseLevels(scratch);
+    }
+    BucketMap registers = getLevel(level);
+    raiseRegister(registers, coupon % REGISTER_COUNT, bucket);
+    if (registers.isRepackDue() && level < denseLevels.length) {
+      denseLevels[level] = DenseRegisters.tryTakeEntries(registers, firstBucket, scratch.entries);
+    }
+    repackIfDue(registers, scratch);
   }
 
-  private void raiseRegister(BucketMap level, long register, long bucket, SectionScratch scratch) {
+  private void packDenseLevels(SectionScratch scratch) {
+    for (int level = 0; level < denseLevels.length; level++) {
+      DenseRegisters dense = denseLevels[level];
+      if (dense != null) {
+        dense.packInto(getLevel(level), firstBucket, scratch.entries);
+        denseLevels[level] = null;
+      }
+    }
+  }
+
+  private void raiseRegister(BucketMap level, long register, long bucket) {
     long previousBucket = level.raiseBucket(register, bucket);
     if (bucket > previousBucket) {
       onBucketRaised(previousBucket, bucket);
     }
+  }
+
+  private void repackIfDue(BucketMap level, SectionScratch scratch) {
     if (level.isRepackDue()) {
       level.repack(firstBucket, REGISTER_COUNT, scratch.entries);
     }
@@ -151,6 +185,7 @@ final class DistinctSketch implements BucketMap.RaiseListener {
 
   /** Adds many fingerprints, with one pass over each level of which they change enough. */
   void addOccurrences(BucketEntries occurrences, SectionScratch scratch) {
+    packDenseLevels(scratch);
     BucketEntries coupons = computeCoupons(occurrences, scratch);
     scratch.sorter.sortByKey(coupons);
     for (int end = 0; end < coupons.size; ) {
@@ -165,7 +200,8 @@ final class DistinctSketch implements BucketMap.RaiseListener {
         continue;
       }
       for (int i = start; i < end; i++) {
-        raiseRegister(registers, coupons.keys[i], coupons.buckets[i], scratch);
+        raiseRegister(registers, coupons.keys[i], coupons.buckets[i]);
+        repackIfDue(registers, scratch);
       }
     }
   }
@@ -219,6 +255,7 @@ final class DistinctSketch implements BucketMap.RaiseListener {
 
   /** Repacks the sparsest levels, which is all of them in most sketches, and returns the size. */
   long removeExpired(SectionScratch scratch) {
+    packDenseLevels(scratch);
     long byteCount = 0;
     int entryCount = 0;
     for (BucketMap level : levels.reversed()) {
@@ -232,6 +269,7 @@ final class DistinctSketch implements BucketMap.RaiseListener {
   }
 
   void writeTo(ByteWriter output, SectionScratch scratch) {
+    packDenseLevels(scratch);
     int levelCount = 0;
     for (int level = 0; level < levels.size(); level++) {
       levels.get(level).repack(firstBucket, REGISTER_COUNT, scratch.entries);
@@ -255,6 +293,9 @@ final class DistinctSketch implements BucketMap.RaiseListener {
 
   long estimateHeapBytes() {
     long byteCount = couponCounts.estimateHeapBytes();
+    for (DenseRegisters dense : denseLevels) {
+      byteCount += dense == null ? 0 : REGISTER_COUNT;
+    }
     for (BucketMap level : levels) {
       byteCount += level.estimateHeapBytes();
     }
