@@ -116,14 +116,16 @@ record EventCopies(StreamSchema stream) {
             .filter(index -> stream.keys().get(index).fieldIndex() == fieldIndex)
             .map(index -> 1 << index)
             .sum();
-    return isTimeField(fieldIndex)
+    return mayDifferAmongCopies(stream, fieldIndex)
         ? "true"
         : "(copy.field_%1$d IS NULL OR copy.field_%1$d = other.field_%1$d OR (other.key_mask & %2$d) <> 0)"
             .formatted(fieldIndex, keyMask);
   }
 
-  private boolean isTimeField(int fieldIndex) {
-    return stream.fields().get(fieldIndex).name().equals(stream.eventTimeField());
+  /** Returns whether a retry can have another value: it has its own time and its own lookups. */
+  static boolean mayDifferAmongCopies(StreamSchema stream, int fieldIndex) {
+    return stream.fields().get(fieldIndex).name().equals(stream.eventTimeField())
+        || stream.isFilled(fieldIndex);
   }
 
   private static String joinTerms(int count, String operator, IntFunction<String> formatTerm) {

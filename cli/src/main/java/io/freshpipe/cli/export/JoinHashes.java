@@ -29,12 +29,12 @@ final class JoinHashes {
         RECORD_HASHER.hashBytesToLong(keyArray, keyStart, keyLength));
   }
 
-  /** Writes two hashes of the id and the fields, without a field that holds the time. */
+  /** Writes two hashes of the id and the fields, without those that a retry can change. */
   static void writeContentHashes(RecordCursor event, StreamSchema stream, ColumnWriter output) {
     ByteWriter content = new ByteWriter(event.getRecordLength() + 2 * Long.BYTES);
     content.writeBytes(event.getArray(), event.getEventIdStart(), event.getEventIdLength());
     for (int index = 0; index < stream.fields().size(); index++) {
-      if (stream.fields().get(index).name().equals(stream.eventTimeField())) {
+      if (EventCopies.mayDifferAmongCopies(stream, index)) {
         continue;
       }
       int tag = event.getTag(index);

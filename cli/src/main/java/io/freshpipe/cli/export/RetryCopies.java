@@ -85,8 +85,8 @@ final class RetryCopies {
 
   private String formatEqualFields() {
     return IntStream.range(0, stream.fields().size())
-        .filter(index -> !stream.fields().get(index).name().equals(stream.eventTimeField()))
-        .mapToObj("copy.field_%1$d IS NOT DISTINCT FROM events.field_%1$d"::formatted)
-        .collect(Collectors.joining(" AND "));
+        .filter(index -> !EventCopies.mayDifferAmongCopies(stream, index))
+        .mapToObj(" AND copy.field_%1$d IS NOT DISTINCT FROM events.field_%1$d"::formatted)
+        .collect(Collectors.joining("", "true", ""));
   }
 }

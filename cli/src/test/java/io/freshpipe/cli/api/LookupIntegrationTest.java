@@ -13,6 +13,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.FreshpipeClient;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -96,6 +99,32 @@ class LookupIntegrationTest extends SharedClusterTest {
                     .path("incomplete_features")
                     .toString()
                     .contains("earlier__french"));
+  }
+
+  @Test
+  void retryWithAnotherLookupIsExportedOnce() throws Exception {
+    String pipeline =
+        PIPELINE
+            .replace("NAME", "retried")
+            .replace("{card: string,", "{card: string, device: string,")
+            .replace("{card: card}", "{card: card, device: device}");
+    fixture.runSuccessfully("apply", fixture.writeFile("retried.yaml", pipeline), "--wait");
+    Map<String, Object> event =
+        Map.of("event_id", "a", "event_time", System.currentTimeMillis(), "card", "4111", "device", "d");
+    for (String entity : List.of("device", "card")) {
+      writeCountry("retried", entity.equals("card") ? "FR" : "DE");
+      try (FreshpipeClient client =
+          FreshpipeClient.builder().bootstrap(fixture.getCluster().getNode(1).httpUrl()).connect()) {
+        EncodedEvent part = client.encode("retried", event).selectEntity(entity);
+        assertThat(client.write(part).join().isAcknowledged()).isTrue();
+      }
+    }
+    Path output = Path.of(fixture.writeFile("retried.jsonl", ""));
+    Files.delete(output);
+
+    fixture.runSuccessfully("export", "retried", "--output", output.toString());
+
+    assertThat(Files.readAllLines(output)).singleElement().asString().contains("\"country\":\"FR\"");
   }
 
   @Test
