@@ -99,6 +99,7 @@ Each entry records one decision or measurement as it was made: the problem, the 
 - [Feature groups](feature-groups.md)
 - [Regrouping](regrouping.md)
 - [Combined groups](combined-groups.md)
+- [One request for many views of a key](shared-reads.md)
 - [Groups within an entity](group-by.md)
 - [Expression compiler](expression-compiler.md)
 - [Quantiles, frequent values and decayed sums](sketch-functions.md)
@@ -113,6 +114,7 @@ Each entry records one decision or measurement as it was made: the problem, the 
 - [The CPU time of history](sealing-cost.md)
 - [One replica seals and merges](shared-segments.md)
 - [Each record's cost](record-cost.md)
+- [The cost of rows on the event loop](direct-evaluation.md)
 - [Old history in an object store](object-store.md)
 - [Replay roofline](replay-roofline.md)
 - [Replay of true-density history](dense-replay.md)

@@ -27,4 +27,4 @@ One run of the tester's script, with three nodes on four CPUs and the client on 
 | timely at 1,800 | 100% | under 1% | 0% |
 
 **A decision still costs one read for each view.** At 1,800 decisions a second, the client's one thread could not send 185,000 reads a second, and the nodes took 0.94 core.
-A node evaluates the shared row about three times for a decision, and `RepeatedRead` copies it for the other views. The next step is one request for all views of a key.
+A node evaluates the shared row about three times for a decision, and `RepeatedRead` copies it for the other views. The next step was [one request for all views of a key](shared-reads.md).

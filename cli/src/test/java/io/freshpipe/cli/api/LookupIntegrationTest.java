@@ -3,6 +3,8 @@ package io.freshpipe.cli.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.message.Handshake;
 import java.io.DataInputStream;
@@ -14,8 +16,6 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import io.freshpipe.client.EncodedEvent;
-import io.freshpipe.client.FreshpipeClient;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -110,11 +110,21 @@ class LookupIntegrationTest extends SharedClusterTest {
             .replace("{card: card}", "{card: card, device: device}");
     fixture.runSuccessfully("apply", fixture.writeFile("retried.yaml", pipeline), "--wait");
     Map<String, Object> event =
-        Map.of("event_id", "a", "event_time", System.currentTimeMillis(), "card", "4111", "device", "d");
+        Map.of(
+            "event_id",
+            "a",
+            "event_time",
+            System.currentTimeMillis(),
+            "card",
+            "4111",
+            "device",
+            "d");
     for (String entity : List.of("device", "card")) {
       writeCountry("retried", entity.equals("card") ? "FR" : "DE");
       try (FreshpipeClient client =
-          FreshpipeClient.builder().bootstrap(fixture.getCluster().getNode(1).httpUrl()).connect()) {
+          FreshpipeClient.builder()
+              .bootstrap(fixture.getCluster().getNode(1).httpUrl())
+              .connect()) {
         EncodedEvent part = client.encode("retried", event).selectEntity(entity);
         assertThat(client.write(part).join().isAcknowledged()).isTrue();
       }
@@ -124,7 +134,10 @@ class LookupIntegrationTest extends SharedClusterTest {
 
     fixture.runSuccessfully("export", "retried", "--output", output.toString());
 
-    assertThat(Files.readAllLines(output)).singleElement().asString().contains("\"country\":\"FR\"");
+    assertThat(Files.readAllLines(output))
+        .singleElement()
+        .asString()
+        .contains("\"country\":\"FR\"");
   }
 
   @Test

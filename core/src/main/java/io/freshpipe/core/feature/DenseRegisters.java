@@ -20,8 +20,11 @@ final class DenseRegisters {
     baseBucket = firstBucket - 1;
   }
 
-  /** Moves the entries from {@code firstBucket} on out of {@code map}, unless they span too much. */
-  static @Nullable DenseRegisters tryTakeEntries(BucketMap map, long firstBucket, BucketEntries scratch) {
+  /**
+   * Moves the entries from {@code firstBucket} on out of {@code map}, unless they span too much.
+   */
+  static @Nullable DenseRegisters tryTakeEntries(
+      BucketMap map, long firstBucket, BucketEntries scratch) {
     map.listEntries(scratch);
     for (int i = 0; i < scratch.size; i++) {
       // The rest of the range is for later buckets.

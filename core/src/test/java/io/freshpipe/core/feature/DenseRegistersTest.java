@@ -16,7 +16,9 @@ class DenseRegistersTest {
           List.of(TestView.createFeature(FeatureFunction.COUNT_DISTINCT, "merchant", 30 * MINUTE)),
           List.of());
 
-  /** The packed row has too few changes to be dense. The time passes a dense level's range twice. */
+  /**
+   * The packed row has too few changes to be dense. The time passes a dense level's range twice.
+   */
   @Test
   void decodedRowAnswersAsAPackedOneDoes() {
     SplittableRandom random = new SplittableRandom(1);
@@ -41,9 +43,14 @@ class DenseRegistersTest {
 
     assertThat(maxHeapBytes).isGreaterThan(4L * DistinctSketch.REGISTER_COUNT);
     RowState encoded =
-        decodeRow(packedWorkspace, decodedWorkspace.encodeRow(decoded).toByteArray(), NOW + 599 * MINUTE);
+        decodeRow(
+            packedWorkspace, decodedWorkspace.encodeRow(decoded).toByteArray(), NOW + 599 * MINUTE);
     assertThat(readAnswer(packedWorkspace, encoded, NOW + 610 * MINUTE))
-        .isEqualTo(readAnswer(packedWorkspace, decodeRow(program.createWorkspace(), packed, NOW + 599 * MINUTE), NOW + 610 * MINUTE));
+        .isEqualTo(
+            readAnswer(
+                packedWorkspace,
+                decodeRow(program.createWorkspace(), packed, NOW + 599 * MINUTE),
+                NOW + 610 * MINUTE));
   }
 
   private UpdateBatch projectEvents(SplittableRandom random, long time) {
