@@ -47,6 +47,12 @@ Producers sent about one key in each batch, so each lookup cost its own frames. 
 A decision's median misses the target of 2 ms when the nodes are paced, since its `latest` read waits for a poll of the other voters. On idle nodes it was 0.2 ms.
 A plain `FRESH` read would save that poll. It was declined, since a payment right after a row's update could then get the old row.
 
+[Three later rounds](../docs/benchmarks.md#tables-lookups-and-references) added 5.6 to 11 ms, and showed that the poll is the smaller part. A lookup itself took 2.1 ms.
+In one run with `session` reads it took 0.7 ms, but the decision still took 13.7 ms, against 12.1 with `latest` and 6.5 without a lookup. So a leader's lease or a wait after each row's write was not built.
+
+In a profile, lookups were about 13% of a loop: 6.4% for the polls' answers and the reads that they release, 2.4% for starting polls, and the rest for requests. The loops' load was then about 0.52, with an interval of 24 or 48 ms.
+The [interval](pacing-interval.md) doubles for each 0.06 of load, and a decision with `write` waits for about three flushes at a sixth of it. What stands in the way is thus that step: any 13% of further work costs as much.
+
 ## Beside other features
 
 | feature | meaning |
@@ -58,3 +64,4 @@ A plain `FRESH` read would save that poll. It was declined, since a payment righ
 | Freshness | A topic's event is unacknowledged while it waits, so its stream's bound grows. A lookup of that stream's own view would then wait for itself, and `apply` refuses it. |
 
 `LookupTest` has the scenarios. Two runs of `lookups.yaml` with `--decide` had four faults each: a crash or an emptied disk, a pause, a cut and a slow stage. They compared 53,273 answers with the oracle and 8,823 training rows with their decisions, and found no violation.
+A later run with all five faults and 15 promotions checked 159,790 answers, the values of 9,332, and 429 training rows. It found none either.

@@ -43,7 +43,7 @@ Making it the default would have changed what a request without a token means. R
 | Java, later | 1.87; 1.53; 1.82 | 1.0; 1.7; 0.7 | 0; 0; 0 |
 | Sidecars, their session | 1.87; 1.84; 1.78 | 1.9; 1.7; 1.2 | 0; 0; 0 |
 
-The two rounds above 1.15 have an unusually low figure for Java and a higher latency, as if those nodes had paced more. One more pair (1.95 and 1.82) is omitted, since another load reached its first cluster by mistake.
+[The current figures](../docs/benchmarks.md#sidecars) are from reserved CPUs. The two rounds above 1.15 have an unusually low figure for Java and a higher latency, as if those nodes had paced more. One more pair (1.95 and 1.82) is omitted, since another load reached its first cluster by mistake.
 
 ## Latency
 

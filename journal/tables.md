@@ -76,3 +76,6 @@ They cannot skip anything inside the catalog, so `StreamExtensions` is an option
 ## Load
 
 `table load` wrote 10,000,000 CSV rows in 53 s, in each of two runs. Three nodes with 60 partitions and the command shared 6 CPUs of a busy host. The nodes used 198 s of CPU in all, and the command 91 s. Each node then had 479 MB on disk.
+
+A later build took 60 s, and over 90 s beside another cluster's syncs on its disk. A quarter of the command's CPU time went into checking each row for a repeated header, which a stream's rows skip by their time cell.
+With plain loops and an early end, that check takes an eighth. The command then used 74 to 78 s, and the load took 53 to 56 s. That build had other changes too.
