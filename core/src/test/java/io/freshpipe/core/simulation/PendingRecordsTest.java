@@ -104,7 +104,17 @@ class PendingRecordsTest {
   /** Without reads, a leader otherwise applies heartbeats only in its ticks. */
   @Test
   void appendTakesTheProofOfTheLastHeartbeat() {
-    RaftGroup group = fixture.getGroup(1);
+    // A heartbeat interval of 25 ms, and a round trip.
+    assertThat(measureMaxAgeMillisAtAppend(1)).isLessThan(32);
+  }
+
+  @Test
+  void followersAppendTakesTheProofOfTheLastHeartbeat() {
+    assertThat(measureMaxAgeMillisAtAppend(2)).isLessThan(35);
+  }
+
+  private long measureMaxAgeMillisAtAppend(int nodeId) {
+    RaftGroup group = fixture.getGroup(nodeId);
     SimulatedClient client = new SimulatedClient(fixture.cluster, 102);
     fixture.timeline.runFor(SECOND);
     List<Long> agesMillis = new ArrayList<>();
@@ -120,12 +130,12 @@ class PendingRecordsTest {
       client.runOnLoop(() -> client.getCore().write(List.of(event), WriteOptions.DEFAULT, _ -> {}));
       fixture.timeline.runUntil(() -> group.getLastIndex() > lastIndex, SECOND, MILLISECOND / 10);
       agesMillis.add(
-          (process.getClock().getMonotonicNanos() - group.getProofNanos()) / MILLISECOND);
+          (fixture.cluster.findProcess(nodeId).getClock().getMonotonicNanos()
+                  - group.getProofNanos())
+              / MILLISECOND);
       fixture.timeline.runFor((20 + index % 40) * MILLISECOND);
     }
-
-    // A heartbeat interval of 25 ms, and a round trip.
-    assertThat(Collections.max(agesMillis)).isLessThan(32);
+    return Collections.max(agesMillis);
   }
 
   private void inspectUncommittedLogs(List<Long> agesMillis) {
