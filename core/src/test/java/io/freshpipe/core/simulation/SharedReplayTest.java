@@ -327,7 +327,8 @@ class SharedReplayTest {
 
   @Test
   void damagedBaseIsNotCopied() {
-    startCluster(1, 10);
+    // The peers then copy no unfinished base, which would spare them most of the fold.
+    startCluster(1, 10, 2 * EVENT_COUNT);
     startReplay(2000);
     int builderId = waitForBuilder();
     // An earlier base only saves progress, and no peer needs it.
