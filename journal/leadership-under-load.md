@@ -40,7 +40,8 @@ So `LeadershipSlowStart` returns one leadership, and twice as many every 2 s. A 
 
 At 0.7 of that load, with 20% of the CPUs taken, one run without the slow start had 71 late decisions at the return, and one with it had none. The second also had the [early election](one-node-failure.md#a-crashed-process), and 150 late at the crash instead of 375.
 
-A node that was only paused or cut off is warm. Its peers led its partitions for 10 s more than needed, so its steps are now 0.2 s. Those of 2 s apply for a minute after it has restarted or deferred its leaderships.
+A node that was only paused or cut off is warm. Its peers led its partitions for 10 s more than needed, so its steps are 0.2 s for 10 s after such a silence.
+The first version used the short steps unless the node had lately deferred its leaderships. Beside replays, real nodes nearly always had.
 
 ## Successors
 

@@ -5,7 +5,7 @@ import java.util.function.IntSupplier;
 
 /** The deadline of a replica's next campaign. */
 final class ElectionTimer {
-  private static final long ELECTION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  static final long ELECTION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final long STAGGER_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
   private static final long CAMPAIGN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_BACKOFF_SHIFT = 5;

@@ -151,8 +151,9 @@ final class HeartbeatLink {
   boolean receiveHeartbeat(Heartbeat heartbeat, FrameStamp newStamp) {
     int ownRoundTripMillis = roundTrips.getMinMillis();
     PeerShard sender = getPeerShard(newStamp);
-    if (heartbeat.defersLeadership() || heartbeat.sequence() < sender.sequence) {
-      returns.recordUnfitPeer(newStamp.receivedNanos());
+    if (newStamp.receivedNanos() - stamp.receivedNanos() > ElectionTimer.ELECTION_TIMEOUT_NANOS) {
+      returns.recordAbsence(
+          sender.sequence > 0 && heartbeat.sequence() > sender.sequence, newStamp.receivedNanos());
     }
     boolean hasGap = revealsGap(heartbeat, newStamp);
     boolean hasLoss = revealsLoss(heartbeat, newStamp);

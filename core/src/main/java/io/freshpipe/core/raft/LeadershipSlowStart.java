@@ -14,8 +14,8 @@ final class LeadershipSlowStart {
   private static final long STEP_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long SHORT_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  /** A peer's restart or slowness lengthens the steps for this time. */
-  private static final long CAUTION_NANOS = TimeUnit.MINUTES.toNanos(1);
+  /** A peer that takes longer to be fit after an absence has another problem. */
+  private static final long SHORT_STEPS_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** After this time without a return, the steps start again. */
   private static final long RESET_NANOS = 3 * STEP_NANOS;
@@ -23,15 +23,15 @@ final class LeadershipSlowStart {
   private long firstReturnNanos;
   private long lastReturnNanos;
   private int returnCount;
-  private long cautionEndNanos = Long.MIN_VALUE;
+  private long shortStepsEndNanos = Long.MIN_VALUE;
 
-  /** Records that the peer has restarted, or defers its leaderships. */
-  void recordUnfitPeer(long nowNanos) {
-    cautionEndNanos = nowNanos + CAUTION_NANOS;
+  /** Records the peer's first heartbeat after a silence that could cost it its leaderships. */
+  void recordAbsence(boolean isSameProcess, long nowNanos) {
+    shortStepsEndNanos = isSameProcess ? nowNanos + SHORT_STEPS_NANOS : Long.MIN_VALUE;
   }
 
   boolean allowsReturn(int loadPercent, long nowNanos) {
-    long stepNanos = nowNanos < cautionEndNanos ? STEP_NANOS : SHORT_STEP_NANOS;
+    long stepNanos = nowNanos < shortStepsEndNanos ? SHORT_STEP_NANOS : STEP_NANOS;
     return loadPercent < MIN_LOAD_PERCENT
         || hasEnded(nowNanos)
         || returnCount < Math.scalb(1.0, (int) ((nowNanos - firstReturnNanos) / stepNanos));

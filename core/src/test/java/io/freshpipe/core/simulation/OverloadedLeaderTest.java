@@ -115,7 +115,7 @@ final class OverloadedLeaderTest {
   @Test
   void leadershipsReturnToAPausedNodeWithinASecond() {
     try (DirectedCluster test = new DirectedCluster(3, PARTITION_COUNT)) {
-      test.timeline.runFor(70 * SECOND);
+      test.timeline.runFor(5 * SECOND);
       setLoopLoads(test, 0.6, 0.6, 0.6);
       test.cluster.findProcess(1).pause();
       test.timeline.runFor(2 * SECOND);
