@@ -106,3 +106,20 @@ and the read p99 at eight times its 2.5 ms.
 
 The target allows 20 µs, and the command takes another 11. Two shards a node gave 140,000, so no single loop is the limit. Two fifths of the loops' time is the fold, and no other part has a sixth.
 What remains is the last design above, in which one replica folds for all.
+
+## The roofline
+
+**One replica that folds for all cannot reach the target.** A pipeline without views folds nothing, and it is only 1.35 times as fast.
+Each cell is one import of 4 million rows into three warm nodes on six CPUs of a quiet machine.
+
+| | rows/s | µs a row on all nodes: loops | seals and merges | WAL | compilers | all |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 129,000 | 14.4 | 9.0 | 1.6 | 3.8 | 34.1 |
+| Now | 144,000 | 13.6 | 8.9 | 1.6 | 3.8 | 33.2 |
+| Now, without views | 195,000 | 7.1 | 7.2 | 1.6 | 2.3 | 22.1 |
+
+The target allows 20 µs. The command's one loop also takes 4.3 µs a row, which alone limits it to 230,000 rows/s.
+So the target needs rows to bypass the log as segments, and a command that sends on several loops. Neither is built.
+
+The gain above has two parts. A write that is later than all of history needs no worker for its lookup, which took 2 ms and now takes 0.02.
+The id table looks for a row on the whole second only if it holds such a row. Two shards a node gave 150,000.

@@ -93,3 +93,19 @@ On another machine, 16 s after the start, the same phases had 20,500 and 4,900, 
 | The sequence reaches a quorum | 0.6 | |
 
 Several partitions for each topic would multiply the window. The producer orders batches only within a partition, so a key's events would lose their order.
+
+### One proof for both checks
+
+The port now proves its catalog with a commit poll, beside the read of the epoch, and the leaders skip their own check ([why that is safe](outdated-catalogs.md#a-proof-at-the-kafka-port)).
+A connection's own loop serves the sequences. One run of each, on the same CPUs, which other work disturbed:
+
+| | 200 bytes | 1,000 bytes |
+| --- | --- | --- |
+| Before, 16 s after the start | 12,700 | 5,300 |
+| Now, at that time; once warm | 20,000 to 22,000; 30,600 to 31,600 | 6,900 to 8,700 |
+| Batches of 1 MB | | 45,000 to 61,000 |
+
+**The quarter is still missed at 1,000 bytes.** A round trip takes 8.8 ms: the producer 1.1, decoding 0.6, the epoch and proof 1.2, the write 5.1, and the sequence 0.7. Without pacing, it took 7.6.
+
+**Several writes in flight for each partition were not built.** A window of 75 events touches about 59 partitions on three replicas, which takes 14.5 ms of CPU time on the four CPUs.
+Smaller writes would pay those fixed costs more often, and the producer's window would stay at 80 KiB. Decoding beside the proof might gain a tenth.

@@ -53,6 +53,12 @@ nodes that are cut off together.
 | Refuse every refresh without a metadata leader | Writes with an unknown property would stop with the metadata group. |
 | **Answer only after a watermark proof of any local partition** | Chosen. That majority includes a node with every successful `apply`. A client that can write at all reaches a leader, which has such a proof. |
 
+## A proof at the Kafka port
+
+The port checked its catalog by a lease, which rests on a clock, so every leader checked again by a round trip before it appended.
+`RoutingService.proveCatalog` now makes that round trip once, after the events have arrived. Its majority includes a node with every successful `apply`, as a leader's does.
+If the proof fails, or the node's metadata version has moved meanwhile, the events stay provisional, and the leaders check as before.
+
 ## Promotion to a newer field
 
 A field records the cluster time of the `apply` that added it. Treating any other field as suspect needs no time, but would demand
