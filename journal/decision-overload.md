@@ -61,3 +61,15 @@ Timely decisions a second, with 1,500 connections and the nodes on two CPUs:
 
 **The target is missed over HTTP.** A shed request is still read, parsed, encoded as an event and answered in JSON, on the node's own CPUs. Those took about 60% of the HTTP thread in a profile at overload.
 A refusal before the parse would be cheaper, but would not store the payment.
+
+In a later profile, a shed request took about 115 µs of the HTTP thread: the client's write 28%, the socket's write 16%, parsing 13%, its read 12% and JSON 9%.
+To keep 85% of the capacity at twice the load, it would have to cost under 13% of a full decision.
+
+## Beside large writes
+
+The target is that at most 0.1% of other decisions are late.
+
+| beside the decisions | CPUs | late |
+| --- | --- | --- |
+| HTTP batches of 50,000 events | 6 | Under 0.05% of 26,663, with a p99 of 36 ms |
+| A backlog of 10 minutes, 450,000 events, as live writes; two runs | 3 | 1 of 5,303; 0 of 6,920. The slowest write took 0.5 s. |
