@@ -1,7 +1,6 @@
 package io.freshpipe.cli;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 
 /** Runs {@code freshpipe sidecar} on free ports. Its first two lines of output name them. */
@@ -10,17 +9,8 @@ public final class SidecarProcess {
 
   public static Process startProcess(String clusterUrl, String... options) throws IOException {
     ProcessBuilder builder =
-        new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-Xmx256m",
-            "--enable-native-access=ALL-UNNAMED",
-            "-cp",
-            System.getProperty("java.class.path"),
-            Main.class.getName(),
-            "sidecar",
-            "--url=" + clusterUrl,
-            "--port=0",
-            "--grpc-port=0");
+        JavaProcesses.createBuilder(
+            Main.class, "-Xmx256m", "sidecar", "--url=" + clusterUrl, "--port=0", "--grpc-port=0");
     builder.command().addAll(List.of(options));
     return builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();
   }

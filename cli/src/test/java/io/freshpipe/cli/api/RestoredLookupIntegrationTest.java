@@ -16,15 +16,14 @@ import tools.jackson.databind.JsonNode;
 class RestoredLookupIntegrationTest {
   private static final String PIPELINE =
       """
-      tables:
-        merchants: {key: id, fields: {id: string, category: string}}
+      tables: {merchants: {key: id, fields: {id: string, category: string}}}
       streams:
         payments:
+          topic: {cluster: main, name: payments}
           retention: 1d
           fields: {merchant: string, category: string}
           keys: {merchant: merchant}
           lookups: {category: {table: merchants, key: merchant, field: category}}
-          topic: {cluster: main, name: payments}
       views:
         shops: {version: 1, entity: merchant, features: {category: {stream: payments, function: last, value: category}}}
       """;

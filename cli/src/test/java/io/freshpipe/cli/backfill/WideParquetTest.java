@@ -3,6 +3,7 @@ package io.freshpipe.cli.backfill;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.cli.JavaProcesses;
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -78,15 +79,8 @@ final class WideParquetTest {
           "COPY (SELECT 1 AS event_id, 5 AS event_time, %s) TO '%s'".formatted(columns, file));
     }
     Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx128m",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-cp",
-                System.getProperty("java.class.path"),
-                WideParquetTest.class.getName(),
-                file.toString(),
-                String.valueOf(columnCount))
+        JavaProcesses.createBuilder(
+                WideParquetTest.class, "-Xmx128m", file.toString(), String.valueOf(columnCount))
             .redirectErrorStream(true)
             .start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);

@@ -5,6 +5,7 @@ import io.freshpipe.protocol.scan.RekeyRange;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Copies one {@link RekeyRange}, with a {@link RekeyCopy} for each earlier key of its stream. */
@@ -15,10 +16,8 @@ final class RekeyRangeCopy {
    */
   private static final long MAX_CONCURRENT_OFFSETS = 1 << 16;
 
-  private final RoutingCore core;
-  private final Scheduler scheduler;
-  private final RekeyRange range;
-  private final StreamSchema stream;
+  private final Supplier<RekeyCopy> copyFactory;
+  private final boolean isShort;
   private final Consumer<RekeyRange.Result> callback;
   private final Deque<StreamSchema.KeyBinding> unstartedKeys;
   private int runningCount;
@@ -31,20 +30,17 @@ final class RekeyRangeCopy {
       RekeyRange range,
       StreamSchema stream,
       Consumer<RekeyRange.Result> callback) {
-    this.core = core;
-    this.scheduler = scheduler;
-    this.range = range;
-    this.stream = stream;
+    copyFactory =
+        () -> new RekeyCopy(core, scheduler, range, stream, () -> runningCount, this::finishCopy);
+    isShort = range.maxOffset() - range.minOffset() < MAX_CONCURRENT_OFFSETS;
     this.callback = callback;
     unstartedKeys = new ArrayDeque<>(RekeyCopy.listEarlierKeys(stream, range));
   }
 
   void startCopies() {
-    boolean isShort = range.maxOffset() - range.minOffset() < MAX_CONCURRENT_OFFSETS;
     while (!unstartedKeys.isEmpty() && (isShort || runningCount == 0)) {
       runningCount++;
-      new RekeyCopy(core, scheduler, range, stream, () -> runningCount, this::finishCopy)
-          .scanKey(unstartedKeys.remove().entityId());
+      copyFactory.get().scanKey(unstartedKeys.remove().entityId());
     }
   }
 
