@@ -100,6 +100,9 @@ class RekeyTest {
 
   @Test
   void leaderRefusesAWriteThatItQueuedBeforeTheApply() {
+    // A backfill row waits for a worker only if history has a later event.
+    writeEvent(Map.of("event_id", "sealed", "event_time", startTime + 2000, "card", "other"));
+    test.timeline.runFor(70 * SECOND);
     test.cluster.getMachines().forEach(machine -> machine.getProcess().setReplayStalled(true));
     List<WriteResult> results = new ArrayList<>();
     client.runOnLoop(
