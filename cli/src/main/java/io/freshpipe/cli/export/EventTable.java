@@ -136,14 +136,7 @@ final class EventTable {
       throws InterruptedException, ExecutionException {
     scanKeys(
         (key, partition) ->
-            new ScanQuery(
-                ScanQuery.Kind.EVENTS,
-                key.entityId(),
-                List.of(),
-                selection,
-                List.of(),
-                maxOffsets.applyAsLong(partition),
-                0));
+            ScanQuery.ofEvents(key.entityId(), selection, 0, maxOffsets.applyAsLong(partition)));
   }
 
   /** {@code createQuery} takes a key and a partition. */

@@ -30,15 +30,11 @@ record NewEvents(ScanJob job, StreamSchema stream, ExportCursor previous, Export
         RecordFilter.ALL.withLogAppendTimes(previous.time() - RECENT_MILLIS, Long.MAX_VALUE);
     events.scanKeys(
         (key, partition) ->
-            new ScanQuery(
-                    ScanQuery.Kind.EVENTS,
+            ScanQuery.ofEvents(
                     key.entityId(),
-                    List.of(),
                     selection,
-                    List.of(),
                     previous.getOffset(partition) + 1,
-                    next.getOffset(partition),
-                    0)
+                    next.getOffset(partition))
                 // A rekey's copies of older events have new offsets.
                 .withFilter(key.addedTime() == 0 ? RecordFilter.ALL : recentRecords));
     WorkDatabase database = job.getDatabase();

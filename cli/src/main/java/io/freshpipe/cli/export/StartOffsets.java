@@ -83,15 +83,11 @@ final class StartOffsets {
         for (StreamSchema stream : streams) {
           for (StreamSchema.KeyBinding key : stream.keys()) {
             ScanQuery query =
-                new ScanQuery(
-                    ScanQuery.Kind.EVENTS,
+                ScanQuery.ofEvents(
                     key.entityId(),
-                    List.of(),
                     new EventSelection(stream.id(), 0, endTime),
-                    List.of(),
                     offsets.getLong(2) + 1,
-                    ScanQuery.LATEST_OFFSET,
-                    0);
+                    ScanQuery.LATEST_OFFSET);
             HistoryScan.Page page = openScan(offsets.getInt(1), query).fetchPage();
             if (page.encodedRows().length > 0 || !page.isLast()) {
               return true;

@@ -17,13 +17,8 @@ class FollowerStateTest {
   /** Otherwise the leader would repeat the same probe for as long as two appends share a reply. */
   @Test
   void replyToTwoAppendsReportsTheConflictOfTheFirst() {
-    GroupStorage storage =
-        new SharedWal(new SharedWalTest.FilePerBatchDevice(), new ManualClock())
-            .createGroup(0, LogSnapshot.createFounding(List.of(1, 2, 3), 1, new byte[0]));
-    storage.appendEntry(new LogEntry(2, 2, LogEntry.Kind.EMPTY, new byte[0]));
-    FollowerState follower =
-        new FollowerState(
-            new Heartbeats(_ -> false).getLink(2), storage, new RaftListener() {}, () -> false);
+    GroupStorage storage = createStorage();
+    FollowerState follower = createFollower(storage);
 
     follower.storeEntries(createAppend(2), COMMIT_INDEX, false);
     follower.storeEntries(createAppend(3), COMMIT_INDEX, false);
@@ -35,13 +30,8 @@ class FollowerStateTest {
 
   @Test
   void forwardedEntriesAreStoredOnlyAfterAnEntryThatAgreesWithTheLeader() {
-    GroupStorage storage =
-        new SharedWal(new SharedWalTest.FilePerBatchDevice(), new ManualClock())
-            .createGroup(0, LogSnapshot.createFounding(List.of(1, 2, 3), 1, new byte[0]));
-    storage.appendEntry(new LogEntry(2, 2, LogEntry.Kind.EMPTY, new byte[0]));
-    FollowerState follower =
-        new FollowerState(
-            new Heartbeats(_ -> false).getLink(2), storage, new RaftListener() {}, () -> false);
+    GroupStorage storage = createStorage();
+    FollowerState follower = createFollower(storage);
     LogEntry entry = new LogEntry(3, 3, LogEntry.Kind.EMPTY, new byte[0]);
 
     follower.storeForwardedEntries(
@@ -162,5 +152,19 @@ class FollowerStateTest {
 
   private static Append createAppend(long previousIndex) {
     return new Append(3, previousIndex, 3, List.of(), 10, 0, 10, 0, 1, true, false);
+  }
+
+  /** Returns a log with one entry after {@link #COMMIT_INDEX}. */
+  private static GroupStorage createStorage() {
+    GroupStorage storage =
+        new SharedWal(new SharedWalTest.FilePerBatchDevice(), new ManualClock())
+            .createGroup(0, LogSnapshot.createFounding(List.of(1, 2, 3), 1, new byte[0]));
+    storage.appendEntry(new LogEntry(2, 2, LogEntry.Kind.EMPTY, new byte[0]));
+    return storage;
+  }
+
+  private static FollowerState createFollower(GroupStorage storage) {
+    return new FollowerState(
+        new Heartbeats(_ -> false).getLink(2), storage, new RaftListener() {}, () -> false);
   }
 }

@@ -4,8 +4,6 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.client.KeyRead;
-import io.freshpipe.client.ReadOptions;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.nio.charset.StandardCharsets;
@@ -124,19 +122,13 @@ final class DecisionLatencyTest {
               nodes.timeline.getWallMillis(),
               "card",
               "c-" + eventCount);
-      client.runOnLoop(
-          () ->
-              client
-                  .getCore()
-                  .decide(
-                      client.encodePayment(payment),
-                      false,
-                      List.of(KeyRead.ofEvent("card")),
-                      ReadOptions.DEFAULT,
-                      decision -> {
-                        assertThat(decision.results().getFirst().beforeWrite()).isTrue();
-                        latencies.add(nodes.timeline.getNowNanos() - startNanos);
-                      }));
+      client.startDecision(
+          payment,
+          "card",
+          decision -> {
+            assertThat(decision.results().getFirst().beforeWrite()).isTrue();
+            latencies.add(nodes.timeline.getNowNanos() - startNanos);
+          });
       nodes.timeline.runFor(random.nextLong(2 * MILLISECOND));
     }
     nodes.waitUntil(() -> latencies.size() == DECISION_COUNT);

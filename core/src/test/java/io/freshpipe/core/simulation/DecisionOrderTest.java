@@ -158,19 +158,13 @@ class DecisionOrderTest {
     int index = ++paymentCount;
     Map<String, Object> payment = new HashMap<>(createPayment(index));
     payment.put("event_time", nodes.timeline.getWallMillis() - ageMillis);
-    client.runOnLoop(
-        () ->
-            client
-                .getCore()
-                .decide(
-                    client.encodePayment(payment),
-                    false,
-                    List.of(KeyRead.ofEvent("merchant")),
-                    ReadOptions.DEFAULT,
-                    decision -> {
-                      deliveredDecisions.add(decision);
-                      deliveredIndexes.add(index);
-                    }));
+    client.startDecision(
+        payment,
+        "merchant",
+        decision -> {
+          deliveredDecisions.add(decision);
+          deliveredIndexes.add(index);
+        });
   }
 
   private void slowOtherPartition(int delayMillis) {

@@ -5,8 +5,6 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.client.KeyRead;
-import io.freshpipe.client.ReadOptions;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.raft.RaftGroup;
@@ -155,16 +153,7 @@ final class FollowersCommitTest {
   private void startDecision() {
     Map<String, Object> payment =
         Map.of("event_id", 1, "event_time", nodes.timeline.getWallMillis(), "card", "c-1");
-    client.runOnLoop(
-        () ->
-            client
-                .getCore()
-                .decide(
-                    client.encodePayment(payment),
-                    false,
-                    List.of(KeyRead.ofEvent("card")),
-                    ReadOptions.DEFAULT,
-                    _ -> {}));
+    client.startDecision(payment, "card", _ -> {});
   }
 
   /** A session read requires the event's offset. Either waits for 60 ms at most. */

@@ -1,6 +1,5 @@
 package io.freshpipe.core.simulation;
 
-import java.util.function.BooleanSupplier;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,7 +86,7 @@ class RecoveryDeadlineTest {
             _ -> 0,
             storage,
             point)) {
- assertFreshOnceReady(restored);
+      assertFreshOnceReady(restored);
     }
   }
 
@@ -99,8 +99,7 @@ class RecoveryDeadlineTest {
         StoreFixture.CARDS.stream().map(card -> new KeyRead("totals", 1, card)).toList();
     List<DecisionContext> decisions = new ArrayList<>();
     for (SimulatedMachine machine : machines) {
-      SimulatedClient client =
-          new SimulatedClient(cluster, 200 + machine.getId(), machine.getId());
+      SimulatedClient client = new SimulatedClient(cluster, 200 + machine.getId(), machine.getId());
       client.runOnLoop(() -> client.getCore().read(reads, ReadOptions.DEFAULT, decisions::add));
     }
     cluster.getTimeline().runFor(SECOND);

@@ -1,6 +1,9 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.routing.ClientTransport;
 import io.freshpipe.client.routing.RoutingConfig;
 import io.freshpipe.client.routing.RoutingCore;
@@ -77,6 +80,12 @@ final class SimulatedClient implements ClientTransport {
   /** Makes the client pause and end with {@code process}. */
   void moveToProcess(SimulatedProcess process) {
     thread = process::runOnLoop;
+  }
+
+  /** Starts a decision that writes {@code payment}, and reads its key in {@code view}. */
+  void startDecision(Map<String, ?> payment, String view, Consumer<DecisionContext> reply) {
+    List<KeyRead> reads = List.of(KeyRead.ofEvent(view));
+    runOnLoop(() -> core.decide(encodePayment(payment), false, reads, ReadOptions.DEFAULT, reply));
   }
 
   /** Runs an action on the client's thread, and then polls the core. */

@@ -147,6 +147,13 @@ public record ScanQuery(
     this(kind, entityId, viewIds, events, keys, LATEST_OFFSET, 0);
   }
 
+  /** Creates a query of all keys' selected events from {@code minOffset} to {@code maxOffset}. */
+  public static ScanQuery ofEvents(
+      int entityId, EventSelection events, long minOffset, long maxOffset) {
+    return new ScanQuery(
+        Kind.EVENTS, entityId, List.of(), events, List.of(), minOffset, maxOffset, 0);
+  }
+
   public ScanQuery withErasureId(long id) {
     return new ScanQuery(
         kind, entityId, viewIds, events, keys, minOffset, maxOffset, evaluatedAt, id, filter);
