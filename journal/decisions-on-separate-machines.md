@@ -85,3 +85,38 @@ Twelve machines have a fifth of this size's late share, so they cannot answer th
 1. Why does each late decision miss its fallback?
 2. Do the leadership transfers for short stalls pay? The same machines run with and without them.
 3. Which of six settings of the loop and the JVM shorten a node's queue? Each is on at half of the nodes, by a bit of the node's id.
+
+These machines had older processors than those above, and lost 0.1 to 0.3 of their two cores to the hypervisor. Each column is one cold run of 130 s after 100 s, without faults. None had a violation or a refused write.
+The first two have experimental settings on half of the nodes each, so they are no figures of the product.
+
+| | d45aa419 | the same, without transfers for short stalls | 520c09dc, idle priority, slower polls, and an unlimited `session` fallback |
+| --- | --- | --- | --- |
+| Late; the floor, % | 11.0; 3.6 | 17.4; 7.8 | 25.1; 9.8 |
+| Late at quiet generators, % | 5.6 | 7.1 | 11.9 |
+| Without a position, % | 3.5 | 3.4 | 19.8 |
+| Leadership transfers | 1,137 | 405 | 467 |
+| Client frames a decision | 4.2 | 4.2 | 5.4 |
+| The echo's p50 at quiet generators, ms | 8.3 | 8.3 | 14.1 |
+| The tunnel's cores on a node | 0.61 | 0.61 | 0.62 |
+
+1. **The fallbacks left too late,** after 67 of 90 ms, so most were unanswered. Under 3% of the late decisions lacked a permit.
+2. **The transfers made no clear difference.** Without them, 63% fewer positions were unavailable and 33% more were throttled. The floor doubled between the runs, which hides the rest.
+3. [The decision's chain](decision-chain.md) has the settings' results.
+
+**A wrong guess: that an early fallback is cheap.** The third run sent one for every slow position, and hedged it. The tunnel costs a node more than its loop, so those frames slowed every position, which caused more fallbacks.
+[Fallbacks now have a budget](client-overload.md).
+
+### Three groups of twelve
+
+Each group had four six-core generators, 1.15 times the nominal load and uncapped replays throughout. A cell is one run of 70 s after 100 s: late at quiet generators, and without a position, in %, with a node's stolen cores in parentheses.
+
+| variant | group 1 | group 2 | group 3 |
+| --- | --- | --- | --- |
+| `latest` fallback; sealing, the compiler and the collector at normal priority | 3.2; 6.0 (0.13) | | |
+| Those at idle priority | | 1.2; 5.8 (0.13) | |
+| Also the loop pinned to one CPU, and they to the other | 6.8; 7.1 (0.26) | | 2.1; 3.5 (0.12) |
+| Idle priority, and fallbacks within the budget | | 0.92; 4.0 (0.13) | 9.1; 6.4 (0.17) |
+| The same with the `session` fallback | 0.48; 7.1 (0.15) | 0.72; 8.3 (0.16) | 2.2; 6.9 (0.14) |
+| That without the client's limit | 0.92; 8.5 (0.22) | 1.07; 7.0 (0.22) | |
+
+The hypervisor took up to 1.5 of a generator's six cores, and that varied more than the variants did. Only the `session` fallback's gain shows in every group. Pinning and the removal of the limit were not kept.

@@ -62,3 +62,14 @@ Afterwards, the first two phases of `region-faults` had a typical decision of 78
 ## Separate machines, after the fix
 
 The question is whether decisions with `write` stay timely without the leading region, and why the far region's reads were late beside a restart. It needs a power loss and real links, so the set-up is the same as above.
+
+| figure, at 8f7b1f75 | result |
+| --- | --- |
+| Violations; refused writes | 0; 0 |
+| East-2's first acknowledgment after east-1's power loss; after its isolation | 0.8; 0.6 s |
+| The slowest acknowledgment after each | 3.4; 6.0 s |
+| East-2's decisions that were shed or over 100 ms, in each 5 s without east-1 | 25 to 86% |
+| West's read p50 | 4.4 ms |
+| West's late reads | 15 to 48% for 20 s of east-1's restart, and for the 30 s after the order changed |
+
+All elections ended within 0.7 s. The slowest writes were those of a few partitions whose far follower needed a snapshot, and first asked the lost peer for history. A follower now keeps its last seal until its peer has the entries.
