@@ -104,7 +104,7 @@ The first two have experimental settings on half of the nodes each, so they are 
 3. [The decision's chain](decision-chain.md) has the settings' results.
 
 **A wrong guess: that an early fallback is cheap.** The third run sent one for every slow position, and hedged it. The tunnel costs a node more than its loop, so those frames slowed every position, which caused more fallbacks.
-[Fallbacks now have a budget](client-overload.md).
+[Fallbacks now have a budget](attempt-budget.md).
 
 ### Three groups of twelve
 

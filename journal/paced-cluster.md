@@ -131,3 +131,7 @@ So the number of clients causes the collapse here too. In it the generator also 
 - **That the busiest merchant's partition is worse than the others.** It leads the list of late decisions only because 8% of all decisions read it.
 - **That replays delay the tunnel.** The floor's median was 6.4 to 6.8 ms while they were idle, and 6.2 to 7.7 beside them.
 - **That the nodes set the late share.** The generators do: the hypervisor took 0.3 to 2.6 of their eight cores, and their floors ranged from 0 to 11% in one run.
+
+## The question of the next run
+
+Is a 15-minute run with three faults `valid` after the cheaper reads and the longer warm-up? What do 0.4.0, and decisions with `write` and each fallback, reach on the same 100 machines?
