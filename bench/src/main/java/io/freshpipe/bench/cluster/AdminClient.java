@@ -23,7 +23,11 @@ public final class AdminClient implements AutoCloseable {
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
+  /** A promotion or a drop is deferred until a restarted or starved node has the version. */
+  private static final Duration DEFERRAL_TIMEOUT = Duration.ofMinutes(15);
+
   private final Credentials credentials;
+  private final Duration retryTimeout;
   private final HttpClient http;
   private final AtomicInteger urlIndex = new AtomicInteger();
   private final List<String> urls = new ArrayList<>();
@@ -40,9 +44,24 @@ public final class AdminClient implements AutoCloseable {
     }
   }
 
+  /** A command that the cluster accepts later. */
+  private static final class DeferredException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    DeferredException(String message) {
+      super(message);
+    }
+  }
+
   /** Reads the cluster's size and its other nodes from the node at {@code url}. */
   public AdminClient(String url, Credentials credentials) throws IOException, InterruptedException {
+    this(url, credentials, RETRY_TIMEOUT);
+  }
+
+  AdminClient(String url, Credentials credentials, Duration retryTimeout)
+      throws IOException, InterruptedException {
     this.credentials = credentials;
+    this.retryTimeout = retryTimeout;
     http =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -159,14 +178,16 @@ public final class AdminClient implements AutoCloseable {
 
   private JsonNode send(String method, String path, String body)
       throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
+    long retryDeadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+    long deferralDeadlineNanos = System.nanoTime() + DEFERRAL_TIMEOUT.toNanos();
     while (true) {
       int index = urlIndex.get();
       try {
         return sendOnce(method, urls.get(Math.floorMod(index, urls.size())) + path, body);
       } catch (IOException e) {
-        if (e instanceof RefusedException
-            || System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
+        if (e instanceof DeferredException && System.nanoTime() < deferralDeadlineNanos) {
+          retryDeadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+        } else if (e instanceof RefusedException || System.nanoTime() > retryDeadlineNanos) {
           throw e;
         }
         urlIndex.compareAndSet(index, index + 1);
@@ -205,9 +226,10 @@ public final class AdminClient implements AutoCloseable {
               + response.statusCode()
               + ": "
               + response.body().strip();
-      // A promotion gets such a 409 while a restarted node catches up with the version.
-      boolean isTransient = response.statusCode() >= 500 || message.contains("try again later");
-      throw isTransient ? new IOException(message) : new RefusedException(message);
+      if (message.contains("try again later")) {
+        throw new DeferredException(message);
+      }
+      throw response.statusCode() >= 500 ? new IOException(message) : new RefusedException(message);
     }
     return response.body();
   }

@@ -10,6 +10,7 @@ import io.freshpipe.client.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,8 +77,34 @@ class AdminClientOfCopyTest {
     assertThat(requestCount).hasValue(2);
   }
 
+  @Test
+  void repeatsADeferredDropBeyondTheRetryTimeout() throws Exception {
+    addRoute("/v1/bootstrap", 200, "copy:3");
+    node.removeContext("/v1/status");
+    addRoute("/v1/status", 200, "{}");
+    addRoute("/v1/views/cards/versions/2", 503, "no metadata leader");
+    AtomicInteger requestCount = new AtomicInteger();
+    node.createContext(
+        "/v1/views/cards/versions/1",
+        exchange -> {
+          boolean isBehind = requestCount.incrementAndGet() < 3;
+          sendText(exchange, isBehind ? 409 : 200, isBehind ? "try again later" : "{}");
+        });
+
+    try (AdminClient client = new AdminClient(getUrl(), Credentials.NONE, Duration.ZERO)) {
+      client.dropVersion("cards", 1);
+      assertThatIOException().isThrownBy(() -> client.dropVersion("cards", 2));
+    }
+
+    assertThat(requestCount).hasValue(3);
+  }
+
+  private String getUrl() {
+    return "http://localhost:" + node.getAddress().getPort();
+  }
+
   private AdminClient createClient() throws IOException, InterruptedException {
-    return new AdminClient("http://localhost:" + node.getAddress().getPort(), Credentials.NONE);
+    return new AdminClient(getUrl(), Credentials.NONE);
   }
 
   private void addRoute(String path, int statusCode, String text) {
