@@ -19,7 +19,7 @@ So over half of a read waits for memory or folds a hot row's new updates. On day
 | change | sparse: record; read | day 35: record; read |
 | --- | --- | --- |
 | `DistinctAnswer` searches a row's encoding in place. The counter had copied it, and updated both its exact map and its sketch. Estimates are remembered by coupon count. | 0; -2% | 0; -4% |
-| Projection writes plain fields straight from the record, and prefetches only the lines that an append touches. | -5%; 0 | -5%; -2% |
+| Projection writes plain fields straight from the record, and prefetches only the lines that an append touches. This was measured with a cached thread-local lookup, 1.5% of a record, which `core` may not have. | -5%; 0 | -5%; -2% |
 | A read loads its chain's node and its base row together, and reaches the cache's index and slots through four objects fewer. | -2%; -5% | -3%; -1% |
 | An answer skips the failures and capped values of a row that has none. | 0; -2% | 0; -4% |
 | `DenseRegisters`: a busy sketch's levels have a byte for each register, in place of a repack. | 0; -3% | 0; -4% |

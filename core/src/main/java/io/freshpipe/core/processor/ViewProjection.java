@@ -23,8 +23,6 @@ public final class ViewProjection {
   private final RecordCursor cursor = new RecordCursor();
   // The offset of the record at the cursor.
   private long cursorOffset;
-  private @Nullable Thread projectorThread;
-  private @Nullable Projector threadProjector;
   private long inputCount;
   private long failedEventCount;
   private long evictionTime = Long.MIN_VALUE;
@@ -101,7 +99,7 @@ public final class ViewProjection {
 
   public void projectRecord(
       RecordCursor record, long offset, boolean backfill, UpdateBatch output) {
-    Projector projector = getProjector();
+    Projector projector = program.getThreadProjector();
     projector.setEvictionTime(evictionTime);
     long previousCount = projector.getFailedEventCount();
     FieldValues fields =
@@ -120,15 +118,6 @@ public final class ViewProjection {
     failedEventCount += projector.getFailedEventCount() - previousCount;
     output.endRecord(offset);
     reportFirstFailure();
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  private Projector getProjector() {
-    if (threadProjector == null || projectorThread != Thread.currentThread()) {
-      projectorThread = Thread.currentThread();
-      threadProjector = program.getThreadProjector();
-    }
-    return threadProjector;
   }
 
   /** Returns the number of inputs that {@link #projectRecords} has projected. */
