@@ -43,11 +43,14 @@ final class ClockReadings {
   private long sentAt;
   private int firstNewIndex;
   private int unansweredReadCount;
+  private int requestCount;
+  private long maxReuseNanos;
 
   ClockReadings(CoreContext context, long now, long hedgeDelayNanos, long maxBoundNanos) {
     this.hedgeDelayNanos = hedgeDelayNanos;
     this.context = context;
     maxGapNanos = maxBoundNanos / 8;
+    maxReuseNanos = Math.min(MAX_REUSE_NANOS, maxGapNanos);
     clocks = context.remoteClocks();
     startedAt = clocks.createInstant(now);
     sentAt = startedAt;
@@ -73,9 +76,19 @@ final class ClockReadings {
     return maxGapNanos;
   }
 
+  /** Returns how many readings the budget has let this decision request. */
+  int getRequestCount() {
+    return requestCount;
+  }
+
+  /** For attempts that have no time to wait for new readings. */
+  void extendReuse() {
+    maxReuseNanos = maxGapNanos;
+  }
+
   /** Prepares for further attempts at {@code now}, and returns false if they need new readings. */
   boolean tryReuse(long now) {
-    if (now - startedAt > Math.min(MAX_REUSE_NANOS, maxGapNanos)) {
+    if (now - startedAt > maxReuseNanos) {
       return false;
     }
     sentAt = clocks.createInstant(now);
@@ -299,6 +312,7 @@ final class ClockReadings {
       if (!context.attemptBudget().tryAcquire(share, sentAt)) {
         return false;
       }
+      requestCount++;
       clocks.requestReading(clock, sentAt);
     }
     shareClock(clock);

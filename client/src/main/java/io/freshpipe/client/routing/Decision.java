@@ -303,6 +303,7 @@ final class Decision {
       if (DecisionWrite.hasSessionFallback(options)) {
         // The other keys' positions then give a fallback its second clock.
         lastReadings = createReadings(context.scheduler().getNow());
+        lastReadings.extendReuse();
       }
       event.sendEvent(session, options, startedAt, times, advanceRequester);
     }

@@ -381,7 +381,7 @@ final class DecisionWrite implements RecordListener, KeyListener {
    */
   boolean hasSpareReplicas(long now) {
     int partitionCount = context.routing().getPartitionCount();
-    return context.admission().isOverloadLocal()
+    return context.admission().allowsLatestReads(isRetry)
         && event.getRecords().stream()
             .allMatch(
                 record ->

@@ -39,6 +39,8 @@ final class NodeQueues {
   private static final long MIN_SELF_CLOCKED_LINGER_NANOS = 10 * MILLISECOND;
   private static final int UNANSWERED_LINGER_FACTOR = 3;
 
+  private static final int SUBMISSION_DELAY_PER_LINGER = 4;
+
   // Covers a late timer, and the variation of a frame's transit.
   private static final long APPEND_MARGIN_NANOS = 1_500_000;
   private static final int MARGINS_PER_APPEND_INTERVAL = 12;
@@ -55,6 +57,8 @@ final class NodeQueues {
   private long nextRoundAt = Scheduler.DISTANT_PAST;
   private long lingerNanos;
   private long smoothedRoundTripNanos;
+  private long backlogLingerNanos;
+  private long backlogEndsAt = Scheduler.DISTANT_PAST;
 
   /** The partitions that have a batch for one node. */
   final class NodeQueue {
@@ -171,6 +175,13 @@ final class NodeQueues {
     }
 
     private long computeDueTime() {
+      long dueTime = computeLingerEnd();
+      return hasFilledWindow || lastFlushedAt >= backlogEndsAt
+          ? dueTime
+          : Math.max(dueTime, lastFlushedAt + backlogLingerNanos);
+    }
+
+    private long computeLingerEnd() {
       if (hasAppendRounds()) {
         return Math.min(computeAlignedTime(readySince), readySince + maxLingerNanos);
       }
@@ -221,6 +232,18 @@ final class NodeQueues {
   /** Returns the instant before which no frame leaves. */
   long getNextRoundAt() {
     return nextRoundAt;
+  }
+
+  /**
+   * Takes the time that a write waited for the client's event loop. A loop that is behind would
+   * otherwise spend its time on as many frames as ever, and could not catch up.
+   */
+  void recordSubmissionDelay(long nanos) {
+    backlogLingerNanos =
+        nanos > MAX_UNPACED_LINGER_NANOS * SUBMISSION_DELAY_PER_LINGER
+            ? Math.min(maxLingerNanos, nanos / SUBMISSION_DELAY_PER_LINGER)
+            : 0;
+    backlogEndsAt = context.scheduler().getNow() + backlogLingerNanos;
   }
 
   void recordRoundTrip(long nanos) {

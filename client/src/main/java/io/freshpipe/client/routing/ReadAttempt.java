@@ -54,6 +54,8 @@ final class ReadAttempt {
   private boolean hasAskedPeer;
   private boolean hasAskedAllPeers;
   private boolean areReadingsLate;
+  // Many answers wait for one late reading, and only one that paid for a request can win.
+  private boolean hasUsedBudget;
   private boolean isResent;
   private boolean isFallbackPending;
   private boolean isAbandoned;
@@ -280,11 +282,13 @@ final class ReadAttempt {
       lateClocks = listClocksWithoutReading(age);
       lateClocks.removeIf(clock -> clock.getRequestedAt() < readings.getStartedAt());
     }
+    int requestCount = readings.getRequestCount();
     boolean needsAll = needsEvidence || hasAskedPeer;
     double share =
         isHedge ? computeHedgeShare() : needsEvidence ? AttemptBudget.UNLIMITED_SHARE : 0;
     hasAskedAllPeers = readings.requestMissingReadings(age, needsAll, share) && needsAll;
     hasAskedPeer = true;
+    hasUsedBudget |= isHedge && readings.getRequestCount() > requestCount;
   }
 
   private double computeHedgeShare() {
@@ -336,6 +340,7 @@ final class ReadAttempt {
     } else if (isResent) {
       completeCheck();
     } else if (areReadingsLate && budget.tryAcquire(computeHedgeShare(), scheduler.getNow())) {
+      hasUsedBudget = true;
       readings.requestOutsideReading(
           node, Objects.requireNonNull(unverifiedAnswer).clockBaselines());
       startFallback();
@@ -370,7 +375,7 @@ final class ReadAttempt {
     Response answer = Objects.requireNonNull(unverifiedAnswer);
     unverifiedAnswer = null;
     timer.cancel();
-    if (!lateClocks.isEmpty() && readings.hasPendingReading(lateClocks)) {
+    if (hasUsedBudget && readings.hasPendingReading(lateClocks)) {
       budget.recordWin(!endpoint.isSaturated(sentAt));
     }
     responseHandler.accept(this, answer);

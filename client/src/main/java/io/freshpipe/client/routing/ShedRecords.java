@@ -59,7 +59,17 @@ final class ShedRecords {
   private final Map<Integer, Leader> leadersById = new HashMap<>();
   private BooleanSupplier needsSpace = () -> false;
 
-  private record KeyRecords(long heldAt, List<PendingRecord> records) {}
+  /** {@code retry} is an admitted copy of the first record. */
+  private record KeyRecords(
+      long heldAt, List<PendingRecord> records, @Nullable PendingRecord retry) {
+    /** Drops the first record if its retry has stored it. */
+    List<PendingRecord> takeRecords() {
+      if (retry != null && retry.isAcknowledged() && !records.get(0).isSettled()) {
+        records.remove(0).fail("a retry has stored the record", true);
+      }
+      return records;
+    }
+  }
 
   private static final class Leader {
     // The records that may be sent while the node is neither idle nor overloaded.
@@ -108,7 +118,7 @@ final class ShedRecords {
             .computeIfAbsent(record.getPartition(), partition -> new LinkedHashMap<>())
             .computeIfAbsent(
                 RecordKey.readFrom(record.getBytes()),
-                key -> new KeyRecords(now, new ArrayList<>(1)))
+                key -> new KeyRecords(now, new ArrayList<>(1), null))
             .records();
     if (hasCopy(records, record)) {
       record.fail("an earlier attempt's record waits to be sent", true);
@@ -130,26 +140,41 @@ final class ShedRecords {
     leader.credit =
         Math.min(BATCH_RECORD_COUNT, leader.credit + sparePercent / SPARE_PERCENT_PER_RECORD);
     Map<RecordKey, KeyRecords> keys = keysByPartition.get(record.getPartition());
-    KeyRecords held = keys == null ? null : keys.remove(RecordKey.readFrom(record.getBytes()));
-    return held == null ? List.of() : held.records();
+    RecordKey key = RecordKey.readFrom(record.getBytes());
+    KeyRecords held = keys == null ? null : keys.get(key);
+    if (keys == null || held == null) {
+      return List.of();
+    }
+    List<PendingRecord> records = held.takeRecords();
+    if (records.isEmpty() || !isCopy(records.get(records.size() - 1), record)) {
+      keys.remove(key);
+    } else {
+      // After its held copy, a retry would be a duplicate, whose position needs a search.
+      PendingRecord copy = records.remove(records.size() - 1);
+      keys.put(key, new KeyRecords(held.heldAt(), new ArrayList<>(List.of(copy)), record));
+    }
+    return records;
   }
 
   /** Moves the held records to {@code records}, in each key's order. */
   void drainRecords(List<PendingRecord> records) {
     for (Map<RecordKey, KeyRecords> keys : keysByPartition.values()) {
-      keys.values().forEach(held -> records.addAll(held.records()));
+      keys.values().forEach(held -> records.addAll(held.takeRecords()));
     }
     keysByPartition.clear();
   }
 
   private static boolean hasCopy(List<PendingRecord> records, PendingRecord record) {
     for (int i = Math.max(0, records.size() - RETRY_SEARCH_COUNT); i < records.size(); i++) {
-      if (!records.get(i).isSettled()
-          && Arrays.equals(records.get(i).getBytes(), record.getBytes())) {
+      if (isCopy(records.get(i), record)) {
         return true;
       }
     }
     return false;
+  }
+
+  private static boolean isCopy(PendingRecord held, PendingRecord record) {
+    return !held.isSettled() && Arrays.equals(held.getBytes(), record.getBytes());
   }
 
   private void sendBatches() {
@@ -176,8 +201,10 @@ final class ShedRecords {
       if (leader.freeRecordCount > 0) {
         List<PendingRecord> batch = takeBatch(keys, leader.freeRecordCount);
         keysByPartition.put(partition, keysByPartition.remove(partition));
-        leader.recordBatch(batch);
-        batchSink.accept(batch);
+        if (!batch.isEmpty()) {
+          leader.recordBatch(batch);
+          batchSink.accept(batch);
+        }
         delayNanos = ROUND_INTERVAL_NANOS;
       }
     }
@@ -205,7 +232,7 @@ final class ShedRecords {
     List<PendingRecord> batch = new ArrayList<>();
     for (Iterator<KeyRecords> next = keys.values().iterator();
         next.hasNext() && batch.size() < recordCount; ) {
-      batch.addAll(next.next().records());
+      batch.addAll(next.next().takeRecords());
       next.remove();
     }
     return batch;

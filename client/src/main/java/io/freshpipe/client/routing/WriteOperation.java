@@ -286,6 +286,10 @@ final class WriteOperation {
       recordListener.onSend(entity, nodeId);
     }
 
+    boolean isAcknowledged() {
+      return isAcknowledged;
+    }
+
     boolean isSettled() {
       return isAcknowledged || error != null || isComplete;
     }

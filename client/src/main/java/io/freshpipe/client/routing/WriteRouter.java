@@ -192,6 +192,9 @@ final class WriteRouter {
       long submittedAt,
       RecordListener recordListener,
       Consumer<List<WriteResult>> callback) {
+    if (profile.equals(LIVE)) {
+      nodeQueues.recordSubmissionDelay(context.scheduler().getNow() - submittedAt);
+    }
     int recordCount = countRecords(events);
     pendingRecordCount += recordCount;
     WriteOperation operation =

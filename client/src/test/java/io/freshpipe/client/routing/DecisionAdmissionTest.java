@@ -20,7 +20,6 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -177,6 +176,17 @@ class DecisionAdmissionTest {
     assertThat(Arrays.stream(cluster.writeFrameCounts).sum()).isLessThan(heldCount / 5);
   }
 
+  @Test
+  void admittedRetryReplacesItsHeldCopy() {
+    maxRetryCount = 2;
+    startClients(4);
+    runLoad(2 * CAPACITY, 3);
+    cluster.runFor(20_000);
+
+    assertThat(countStoredEvents()).isEqualTo(eventCount);
+    assertThat(listWrittenIds().size() - eventCount).isLessThan(eventCount / 8);
+  }
+
   private void startClients(int clientCount) {
     cluster.writeCostNanos = 3 * SECOND / CAPACITY;
     clients = Stream.generate(cluster::addClient).limit(clientCount).toList();
@@ -230,13 +240,17 @@ class DecisionAdmissionTest {
   }
 
   private int countStoredEvents() {
-    Set<ByteBuffer> ids = new HashSet<>();
+    return new HashSet<>(listWrittenIds()).size();
+  }
+
+  private List<ByteBuffer> listWrittenIds() {
+    List<ByteBuffer> ids = new ArrayList<>();
     RecordCursor cursor = new RecordCursor();
     for (byte[] batch : cluster.writtenBatches) {
       for (cursor.reset(batch, 0, batch.length); cursor.next(); ) {
         ids.add(ByteBuffer.wrap(batch, cursor.getEventIdStart(), cursor.getEventIdLength()));
       }
     }
-    return ids.size();
+    return ids;
   }
 }

@@ -16,24 +16,23 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
- * Kestrel Pay's decisions from 80 clients, in virtual time. Each node gets 600 a second, of three
- * keys, and 8% read one busy key. A node spends time on each frame, and stalls at random.
+ * Kestrel Pay's decisions in virtual time. Each has three keys, and 8% read one busy key. A node
+ * spends time on each frame, and stalls at random.
  */
 final class ManyClientsModel {
-  private static final int CLIENT_COUNT = 80;
-  private static final int DECISIONS_PER_NODE = 600;
   private static final long DEADLINE_NANOS = 50 * MILLISECOND;
-  private static final long MEAN_STALL_NANOS = 30 * MILLISECOND;
   private static final long MEAN_CLIENT_STALL_NANOS = 8 * MILLISECOND;
   private static final KeyRead BUSY_KEY = new KeyRead("cards", "busy");
 
   final LargeFakeCluster cluster;
   // The share of time in which each node's machine stalls.
   double stallShare;
+  long meanStallNanos = 30 * MILLISECOND;
   // The same for each client's network.
   double clientStallShare;
 
   private final int nodeCount;
+  private final int decisionsPerNode;
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<LargeFakeCluster.Client> clients;
   private final List<Long> agesMillis = new ArrayList<>();
@@ -53,12 +52,13 @@ final class ManyClientsModel {
       long medianAgeMillis,
       long p999AgeMillis) {}
 
-  ManyClientsModel(int nodeCount) {
+  ManyClientsModel(int nodeCount, int clientCount, int decisionsPerNode) {
+    this.decisionsPerNode = decisionsPerNode;
     this.nodeCount = nodeCount;
     cluster = new LargeFakeCluster(nodeCount);
     cluster.responseDelayNanos = nodeId -> (long) (random.nextExponential() * 2 * MILLISECOND);
     cluster.proofAgeNanos = nodeId -> random.nextLong(20, 70) * MILLISECOND;
-    clients = Stream.generate(cluster::addClient).limit(CLIENT_COUNT).toList();
+    clients = Stream.generate(cluster::addClient).limit(clientCount).toList();
     cluster.runFor(200);
   }
 
@@ -73,11 +73,11 @@ final class ManyClientsModel {
     double dueNanos = 0;
     for (int step = 0; step < millis; step++) {
       for (int nodeId = 1; nodeId <= nodeCount; nodeId++) {
-        if (random.nextDouble() < stallShare * MILLISECOND / MEAN_STALL_NANOS) {
-          cluster.occupyNode(nodeId, (long) (random.nextExponential() * MEAN_STALL_NANOS));
+        if (random.nextDouble() < stallShare * MILLISECOND / meanStallNanos) {
+          cluster.occupyNode(nodeId, (long) (random.nextExponential() * meanStallNanos));
         }
       }
-      for (int i = 0; clientStallShare > 0 && i < CLIENT_COUNT; i++) {
+      for (int i = 0; clientStallShare > 0 && i < clients.size(); i++) {
         if (random.nextDouble() < clientStallShare * MILLISECOND / MEAN_CLIENT_STALL_NANOS) {
           clients.get(i).stalledUntil =
               cluster.now + (long) (random.nextExponential() * MEAN_CLIENT_STALL_NANOS);
@@ -85,7 +85,7 @@ final class ManyClientsModel {
       }
       while (dueNanos < MILLISECOND) {
         scheduleDecision((long) dueNanos);
-        dueNanos += random.nextExponential() * SECOND / DECISIONS_PER_NODE / nodeCount;
+        dueNanos += random.nextExponential() * SECOND / decisionsPerNode / nodeCount;
       }
       dueNanos -= MILLISECOND;
       cluster.runFor(1);
@@ -109,7 +109,7 @@ final class ManyClientsModel {
   }
 
   private void scheduleDecision(long delayNanos) {
-    LargeFakeCluster.Client client = clients.get(random.nextInt(CLIENT_COUNT));
+    LargeFakeCluster.Client client = clients.get(random.nextInt(clients.size()));
     List<KeyRead> reads =
         List.of(drawKey(), drawKey(), random.nextDouble() < 0.08 ? BUSY_KEY : drawKey());
     long dueAt = cluster.now + delayNanos;

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 /** Twelve nodes and 80 clients, each of which sends a node only 22 reads a second. */
 class ManyClientsTest {
-  private final ManyClientsModel model = new ManyClientsModel(12);
+  private final ManyClientsModel model = new ManyClientsModel(12, 80, 600);
 
   @BeforeEach
   void openConnections() {
@@ -34,6 +34,19 @@ class ManyClientsTest {
     model.runLoad(2000);
 
     assertThat(model.runLoad(4000).slowShare()).isLessThan(0.003);
+  }
+
+  @Test
+  void shortStallsOfThreeNodesCauseFewHedges() {
+    ManyClientsModel busyModel = new ManyClientsModel(3, 3, 6000);
+    busyModel.cluster.responseDelayNanos = nodeId -> 300_000;
+    busyModel.runLoad(500);
+    busyModel.cluster.frameCostNanos = 30_000;
+    busyModel.stallShare = 0.2;
+    busyModel.meanStallNanos = 7_000_000;
+    busyModel.runLoad(2000);
+
+    assertThat(busyModel.runLoad(3000).hedgeCount()).isLessThan(0.45);
   }
 
   @Test
