@@ -25,10 +25,12 @@ import io.freshpipe.core.freshness.SourceClaim;
 import io.freshpipe.core.freshness.SourceInstant;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Fault;
+import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
+import io.freshpipe.protocol.catalog.RekeyProgress;
 import io.freshpipe.protocol.catalog.RekeyProgress.Phase;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewState;
@@ -96,6 +98,36 @@ class RekeyTest {
     assertThat(result.status()).isEqualTo(WriteStatus.ACCEPTED);
     assertThat(result.offsets()).containsOnlyKeys("card", "ip");
     assertThat(readAmounts()).isEqualTo(List.of(1L));
+  }
+
+  @Test
+  void leaderStoresNoWriteWithoutTheKeyThatWaitedUntilTheRekeyEnded() {
+    useFourthLevel();
+    writeEvent(Map.of("event_id", "sealed", "event_time", startTime - 3_000_000, "card", "other"));
+    test.timeline.runFor(200 * SECOND);
+    List<SimulatedProcess> processes =
+        test.cluster.getMachines().stream().map(SimulatedMachine::getProcess).toList();
+    processes.forEach(process -> process.setWorkersStalled(WorkClass.LIVE, true));
+    test.applyPipeline(
+        1,
+        "{streams: {payments: {keys: {ip: ip}}}, views: {cards: {version: 1, entity: card, features: {count: {stream: payments, function: count, window: 1d}}}}}");
+    // The rest of the rekey is too short for a slow lookup to move the leadership.
+    fixture.waitUntilPhase(RekeyProgress.Phase.COPYING);
+    test.startWrite(client, STREAM, List.of(createEvent(1, -3_600_000)), WriteOptions.DEFAULT);
+    test.timeline.runFor(20 * MILLISECOND);
+    // A client that learned of the key would add its record.
+    test.cutLinks(List.of(client.getId()), List.of(1, 2, 3));
+
+    test.waitUntil(() -> !fixture.findKey().isRekeying());
+    processes.forEach(process -> process.setWorkersStalled(WorkClass.LIVE, false));
+    test.waitUntilReady("cards", 1);
+    test.timeline.runFor(SECOND);
+
+    assertThat(
+            test.readKey(test.connectClient(), new KeyRead("cards", "c"))
+                .features()
+                .getValue("count"))
+        .isEqualTo(0L);
   }
 
   @Test
