@@ -96,6 +96,10 @@ class RecentIdMemoryTest {
   void stalledBackfillLookupDoesNotFillTheIdTable() {
     startCluster(4 << 20, 2 * SECOND);
     SimulatedClient importer = fixture.connectClient();
+    List<EncodedEvent> stalledEvents = createEvents(importer, 1);
+    fixture.timeline.runFor(2 * SECOND);
+    // A backfill row waits for a worker only if history has a later event.
+    startBackfill(importer, createEvents(importer, 1));
     fixture.timeline.runFor(5 * SECOND);
     var group = NodeInspector.findGroup(fixture.cluster.findProcess(1).getNode(), 0);
     long term = group.getTerm();
@@ -103,7 +107,7 @@ class RecentIdMemoryTest {
         .cluster
         .getMachines()
         .forEach(machine -> machine.getProcess().setWorkersStalled(WorkClass.REPLAY, true));
-    List<WriteResult> results = startBackfill(importer, createEvents(importer, 1));
+    List<WriteResult> results = startBackfill(importer, stalledEvents);
     SimulatedClient producer = fixture.connectClient();
 
     for (int second = 0; second < 300; second++) {
