@@ -4,6 +4,7 @@ import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.TableSchema;
 import io.freshpipe.protocol.catalog.ViewEntry;
@@ -84,9 +85,17 @@ final class SyntheticLoad {
       }
     }
     long latenessMillis = drawException() ? random.nextLong(MAX_LATENESS_MILLIS) : 0;
-    properties.put(stream.eventIdField(), formatString(++eventCount));
+    eventCount++;
+    properties.put(
+        stream.eventIdField(), hasLongId(stream) ? eventCount : formatString(eventCount));
     properties.put(stream.eventTimeField(), System.currentTimeMillis() - latenessMillis);
     return client.encode(stream.name(), properties);
+  }
+
+  private static boolean hasLongId(StreamSchema stream) {
+    return stream.fields().stream()
+        .anyMatch(
+            field -> field.name().equals(stream.eventIdField()) && field.type() == FieldType.LONG);
   }
 
   private static boolean isKey(StreamSchema stream, int fieldIndex) {

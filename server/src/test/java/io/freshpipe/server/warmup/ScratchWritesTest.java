@@ -51,13 +51,25 @@ class ScratchWritesTest {
 
   @Test
   void writesAndDecisionsAreStoredWithoutTopicsOrSources() {
-    try (ScratchWrites writes = createWrites(new SystemClock())) {
+    try (ScratchWrites writes = createWrites(new SystemClock(), CATALOG)) {
       writes.startCluster();
 
       sendRequestsUntil(writes, () -> writes.getSuccessCount() >= 200);
       assertThat(hasScratchThread()).isTrue();
     }
     await().until(() -> !hasScratchThread());
+  }
+
+  @Test
+  void writesWithLongEventIdsAreStored() {
+    String yaml =
+        "streams: {logins: {fields: {id: long}, keys: {login: id}, event_id_field: id, retention: 1d}}";
+    Catalog catalog = PipelineCompiler.apply(Catalog.EMPTY, yaml, 0).catalog();
+    try (ScratchWrites writes = createWrites(new SystemClock(), catalog)) {
+      writes.startCluster();
+
+      sendRequestsUntil(writes, () -> writes.getSuccessCount() >= 3000);
+    }
   }
 
   @Test
@@ -79,7 +91,7 @@ class ScratchWritesTest {
             throw new IllegalStateException("injected");
           }
         };
-    try (ScratchWrites writes = createWrites(failingClock)) {
+    try (ScratchWrites writes = createWrites(failingClock, CATALOG)) {
       writes.startCluster();
       assertThat(hasScratchThread()).isTrue();
 
@@ -87,8 +99,8 @@ class ScratchWritesTest {
     }
   }
 
-  private static ScratchWrites createWrites(NodeClock clock) {
-    return new ScratchWrites("127.0.0.1", "127.0.0.1", NodeSecurity.NONE, clock, () -> CATALOG);
+  private static ScratchWrites createWrites(NodeClock clock, Catalog catalog) {
+    return new ScratchWrites("127.0.0.1", "127.0.0.1", NodeSecurity.NONE, clock, () -> catalog);
   }
 
   private static void sendRequestsUntil(ScratchWrites writes, BooleanSupplier condition) {
