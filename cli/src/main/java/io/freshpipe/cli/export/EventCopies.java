@@ -125,7 +125,17 @@ record EventCopies(StreamSchema stream) {
   /** Returns whether a retry can have another value: it has its own time and its own lookups. */
   static boolean mayDifferAmongCopies(StreamSchema stream, int fieldIndex) {
     return stream.fields().get(fieldIndex).name().equals(stream.eventTimeField())
-        || stream.isFilled(fieldIndex);
+        || (stream.isFilled(fieldIndex) && !isKey(stream, fieldIndex));
+  }
+
+  /** An id is unique only within a key, so records with different keys are different events. */
+  private static boolean isKey(StreamSchema stream, int fieldIndex) {
+    for (StreamSchema.KeyBinding key : stream.keys()) {
+      if (key.fieldIndex() == fieldIndex) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static String joinTerms(int count, String operator, IntFunction<String> formatTerm) {

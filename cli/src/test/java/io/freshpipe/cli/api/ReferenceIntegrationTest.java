@@ -159,6 +159,24 @@ class ReferenceIntegrationTest {
                     .contains("payment_id 'missing'"));
   }
 
+  @Test
+  void exportKeepsEventsThatDifferOnlyInACopiedKey() throws Exception {
+    applyFile(
+        PIPELINE
+            .replace("NAME", "shared_id")
+            .replace("keys: {card: card_id}", "keys: {card: card_id, payment: payment_id}"));
+    long time = System.currentTimeMillis() - DAY_MILLIS;
+    String rows = "event_id,event_time,card_id\n1,%1$d,a\n1,%1$d,b\n".formatted(time);
+    fixture.runSuccessfully("backfill", "shared_id_reversals", fixture.writeFile("ids.csv", rows));
+    Path export = directory.resolve("shared_id.jsonl");
+
+    fixture.runSuccessfully("export", "shared_id_reversals", "--output", export.toString());
+
+    assertThat(Files.readAllLines(export))
+        .map(line -> JsonMapper.shared().readTree(line).path("card_id").asString())
+        .containsExactlyInAnyOrder("a", "b");
+  }
+
   private static boolean isReversalFresh() throws Exception {
     return readView("topic", ", \"features\": [\"changed_7d\"]")
         .path("status")
