@@ -68,6 +68,7 @@ Each entry records one decision or measurement as it was made: the problem, the 
 - [The cost of a live event](live-path.md)
 - [Deciding on an event](deciding-on-an-event.md)
 - [A decision whose leader stalls](stalled-leader.md)
+- [The fallback of a decision with `write`](fallback-reads.md)
 
 ## Reads and clients
 

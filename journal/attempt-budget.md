@@ -67,3 +67,16 @@ after a hedge had won, the other keys' answers waited up to 20 ms for the stalle
 | A read is overdue 10 ms after the median, instead of 15 | 0.05%; 0.26% | 0.123; 0.202 |
 
 The first costs 90 ms of age at p99.9 (379 to 466 ms). The last took the late share from 0.17 to 0.001% on twelve nodes that stall for 10% of the time.
+
+## Credit that nobody had paid for
+
+At load factor 10 on six cores, hedges exceeded decisions. The model shows that with three nodes, three clients and short stalls. A count by caller found 111,000 wins of clock hedges, against 52,000 of reads:
+every answer that waited for one late reading earned credit when another arrived, although at most one had paid for it. Now only that one does.
+
+| hedges a decision; % late | stalls of 5 ms for 25% of the time | of 15 ms | twelve nodes, 30 ms for 10%; mean of six seeds |
+| --- | --- | --- | --- |
+| Before | 0.61; 0 | 1.14; 5.7 | 0.40; 0.42 |
+| **Only a paid request wins** | 0.53; 0 | 0.69; 0.97 | 0.39; 0.32 |
+| Instead, a hedge pays back only if its read would have been overdue | 0.47; 0 | 0.87; 1.5 | |
+
+The last rule was dropped. It also ends the early hedges that shorten p99, and those that spread the reads of shedding nodes. Real nodes at factor 10 were not measured again.

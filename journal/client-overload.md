@@ -69,7 +69,29 @@ Goodput is the mean of all 8 s of a peak. A time limit cut off the first run's l
 
 With four clients on four CPUs of a busy machine, goodput was 0.65 and 0.79. There a fifth to a third of the decisions were late without being shed, probably in the saturated clients.
 
-**Open.** One node's pause causes elections, and the leaderships return to it 2 s after it has caught up. Recovery from that takes 3 to 5 s, and the cause was not traced.
+## After one node's pause
+
+What was not timely after a pause was nearly all shed by the client, while the nodes' CPUs were full. Immediate retries add to that load in two ways:
+
+- An admitted retry followed its held copy in one batch. It was then a duplicate, whose position needs a second request and a search. It now replaces the copy: 1,751 duplicates on fake nodes instead of 3,061.
+- Each shed retry makes `latest` reads again.
+
+Three nodes on two CPUs of a quiet machine got 12,000 decisions a second, with two retries. Each cluster had three pauses of 1 s, one for each node, and then 31,200 a second for 5 s.
+
+| variant | pauses after which the third second was 90% timely | timely a second in the peak, for each cluster |
+| --- | --- | --- |
+| Before | 4 of 6 | 18,300; 16,300 |
+| The retry replaces its copy | 5 of 9 | 17,100; 15,500; 19,500 |
+| Also a limit that rises by 0.4 after 100 ms (dropped) | 2 of 6 | 16,500; 14,000 |
+| Instead, no `latest` reads above a shed tenth (dropped) | 4 of 6 | 18,600; 19,900 |
+
+These differences are within the noise, except perhaps the last peak, whose rule refuses reads that are answered now. Three more clusters ran while their host was busy, and no variant recovered there.
+**The target of 2 s is not met reliably.** A cluster's first pause was the worst in most runs, and later seconds often had a relapse.
+
+## A producer that is behind
+
+One of twenty generators never caught up with a cold start. It sent no more packets than the others, but every thread took 1.6 times the CPU time. A producer's frames follow its linger and not its backlog, so they left it too little time for events.
+Its linger is now a quarter of the time that writes wait for its event loop, up to `maxLinger`. With 100 fake nodes and a wait of 1 s, it sends 1,100 frames a second instead of 4,400. That was not measured on machines.
 
 ## What failed
 

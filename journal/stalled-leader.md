@@ -20,7 +20,7 @@ Only 7 of 504,000 decisions were answered by the documented fallback: the benchm
 
 | option | why |
 | --- | --- |
-| A `session` read, which needs no quorum | Rejected. The manual promises a `latest` read, which has every acknowledged event. |
+| A `session` read, which needs no quorum | Rejected. The manual promises a `latest` read, which has every acknowledged event. It later became [an option](fallback-reads.md). |
 | Deliver the fallback as soon as it arrives | Rejected. A position is worth more, and the timeout says how long the caller can wait for it. |
 | **A `latest` read on a follower, delivered at the timeout** | Chosen. The benchmark's `--decision-timeout` sets that as a scorer would. |
 

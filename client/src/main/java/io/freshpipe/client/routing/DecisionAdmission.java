@@ -57,9 +57,6 @@ final class DecisionAdmission {
   /** One of three leaders sheds at most a third. Beyond that, reads would displace decisions. */
   private static final double MAX_LOCAL_SHED_SHARE = 0.36;
 
-  /** Immediate retries would multiply the reads of shed decisions, and prolong the overload. */
-  private static final double MAX_RETRY_SHED_SHARE = 0.1;
-
   private static final int SHED_SAMPLE_COUNT = 128;
 
   private final ConnectionPool pool;
@@ -130,11 +127,9 @@ final class DecisionAdmission {
     shedShare += ((isShed ? 1 : 0) - shedShare) / SHED_SAMPLE_COUNT;
   }
 
-  /**
-   * Returns whether few enough decisions are shed that such a one may make {@code latest} reads.
-   */
-  boolean allowsLatestReads(boolean isRetry) {
-    return shedShare < (isRetry ? MAX_RETRY_SHED_SHARE : MAX_LOCAL_SHED_SHARE);
+  /** Returns whether most decisions are admitted. */
+  boolean isOverloadLocal() {
+    return shedShare < MAX_LOCAL_SHED_SHARE;
   }
 
   /** Returns whether a node gets no extra requests, and no events of shed decisions. */

@@ -381,7 +381,7 @@ final class DecisionWrite implements RecordListener, KeyListener {
    */
   boolean hasSpareReplicas(long now) {
     int partitionCount = context.routing().getPartitionCount();
-    return context.admission().allowsLatestReads(isRetry)
+    return context.admission().isOverloadLocal()
         && event.getRecords().stream()
             .allMatch(
                 record ->

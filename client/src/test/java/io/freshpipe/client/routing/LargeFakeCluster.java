@@ -51,6 +51,8 @@ final class LargeFakeCluster {
   final List<byte[]> writtenBatches = new ArrayList<>();
   // If positive, leaders flush three times in this interval, and commit in their second flush.
   int pacingIntervalNanos;
+  // Without one, a latest read gets no response.
+  boolean hasQuorum = true;
   int probeCount;
   int relayedFrameCount;
   int silentNodeId = NodeAddress.NO_NODE;
@@ -160,7 +162,7 @@ final class LargeFakeCluster {
           serveWrite(write);
         } else if (request instanceof Request.Read read && read.isBeforeEvent()) {
           addResponse(servePosition(nodeId, read, queuedNanos));
-        } else {
+        } else if (hasQuorum || !(request instanceof Request.Read read && read.latest())) {
           addResponse(createResponse(nodeId, request));
         }
       }

@@ -29,7 +29,7 @@ class StalledPeersTest {
       int replicaId = 1 + (leaderId - 1 + i) % 6;
       cluster.occupyNode(replicaId, replicaId == first.nodeId() ? 0 : 200 * MILLISECOND);
     }
-    cluster.responseDelayNanos = nodeId -> nodeId == first.nodeId() ? 0 : 3 * MILLISECOND;
+    cluster.hasQuorum = false;
 
     assertThat(readKey("c-0", 50))
         .singleElement()
