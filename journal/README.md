@@ -43,6 +43,7 @@ Each entry records one decision or measurement as it was made: the problem, the 
 
 - [One pacing interval](pacing-interval.md)
 - [The chain of a decision with `write`](decision-chain.md)
+- [Capacity for decisions with `write`](capacity-for-decisions.md)
 - [Rounds of appends](append-rounds.md). *Superseded by [One pacing interval](pacing-interval.md).*
 - [Flushing for a decision](urgent-flushes.md). *Its intervals are superseded by [One pacing interval](pacing-interval.md).*
 - [The cost of a flush](cost-of-a-flush.md)

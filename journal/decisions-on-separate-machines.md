@@ -61,7 +61,7 @@ No run had a violation or a refused write. The runs on two cores were `valid`, a
 
 ## What stands in the way
 
-The target is 0.1%. On 100 machines:
+[Capacity for decisions](capacity-for-decisions.md) continues this. The target is 0.1%. On 100 machines:
 
 | measure | value |
 | --- | --- |

@@ -28,9 +28,6 @@ public final class AdmissionController {
   /** A watermark age this far above its target is a stall. */
   private static final long STALL_EXCESS_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
-  /** On two cores at the nominal load, this leaves about the guaranteed 0.1 core. */
-  private static final double SPARE_SHARE_WITHOUT_DECISION_SLACK = 0.25;
-
   /** Delays are divided by this while there is no live request to protect. */
   private static final int NO_TRAFFIC_DIVISOR = 10;
 
@@ -47,7 +44,6 @@ public final class AdmissionController {
   private final DelaySignal readDelay = new DelaySignal(Duration.ofMillis(3));
   private final DelaySignal diskDelay = new DelaySignal(Duration.ofMillis(20));
   private final DiskSaturationLimit saturationLimit = new DiskSaturationLimit();
-  private final DecisionSlack decisionSlack = new DecisionSlack();
   private final CpuHeadroom headroom;
   private final RateLimit workerLimit;
   private final RateLimit byteLimit = new RateLimit(MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
@@ -83,11 +79,6 @@ public final class AdmissionController {
     trafficExpiryNanos = updatedNanos + TRAFFIC_TIMEOUT_NANOS;
   }
 
-  /** Records that a decision's write has left the event loop's queue after {@code queuedNanos}. */
-  public void recordDecision(long queuedNanos) {
-    decisionSlack.recordDecision(queuedNanos);
-  }
-
   /** Takes one sample of a live path that is not paced. */
   public void updateAllowance(Sample sample, long nowNanos) {
     updateAllowance(sample, 0, nowNanos);
@@ -106,9 +97,6 @@ public final class AdmissionController {
     double meteredCpus = workerLimit.recordUsage(scheduler.getMeteredNanos() / 1e9, elapsedSeconds);
     double spareCpus =
         headroom.updateSpareCpus(scheduler.getClock().getCpuLoad(), meteredCpus, elapsedSeconds);
-    if (!decisionSlack.updateSlack(elapsedSeconds)) {
-      spareCpus *= SPARE_SHARE_WITHOUT_DECISION_SLACK;
-    }
     byteLimit.recordUsage((double) scheduler.getMeteredBytes(), elapsedSeconds);
     slackNanos =
         FreshnessBudget.NANOS

@@ -210,7 +210,6 @@ public final class Shard {
   public void onQueuedRequest(Request request, Consumer<Response> reply, long queuedNanos) {
     if (request instanceof Request.Write write && write.isDecision()) {
       context.getReadAdmission().recordQueueDelay(queuedNanos, context.getNowNanos());
-      admission.recordDecision(queuedNanos);
       getDecisionMetrics().recordWait(DecisionMetrics.Wait.QUEUE, queuedNanos);
     }
     long queuedMillis = TimeUnit.NANOSECONDS.toMillis(queuedNanos);

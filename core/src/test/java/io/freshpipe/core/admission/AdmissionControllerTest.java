@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.DoubleFunction;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -189,25 +188,6 @@ class AdmissionControllerTest {
         Stream.generate(() -> runLoop(200, network).getAverage()).limit(600).toList();
 
     assertThat(rates).allSatisfy(rate -> assertThat(rate).isBetween(0.18, 0.36));
-  }
-
-  /** Of 2,000 decisions a second, {@code slowCount} queue for 40 ms in one burst. */
-  @ParameterizedTest
-  @CsvSource({"2, 1", "100, 0.25"})
-  void keepsAQuarterForSecondsAfterDecisionsHaveQueued(int slowCount, double expectedRate) {
-    DoubleFunction<Sample> decisions =
-        _ -> {
-          IntStream.range(0, 20).forEach(_ -> controller.recordDecision(MILLISECOND));
-          return createSample(15, 0, 1);
-        };
-    runLoop(10_000, decisions);
-
-    IntStream.range(0, slowCount).forEach(_ -> controller.recordDecision(40 * MILLISECOND));
-
-    assertThat(runLoop(7000, decisions).getAverage())
-        .isBetween(expectedRate - 0.02, expectedRate + 0.02);
-    runLoop(3000, decisions);
-    assertThat(runLoop(1000, decisions).getMin()).isEqualTo(1);
   }
 
   @Test
