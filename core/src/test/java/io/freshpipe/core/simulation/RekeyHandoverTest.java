@@ -65,6 +65,18 @@ class RekeyHandoverTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The event gets its offset at the release, after its acknowledgment",
+      withExceptions = AssertionFailedError.class)
+  void stagedEventsResultHasItsStoredOffset() {
+    startHandoverWithUncopiedEvent();
+    long reportedOffset = writeEvent(2, Map.of()).offsets().get("ip");
+    test.waitUntilReady("ips", 1);
+
+    assertThat(reportedOffset).isEqualTo(writeEvent(2, Map.of()).offsets().get("ip"));
+  }
+
+  @Test
   void stagedEventFollowsTheLateCopyOfItsTime() {
     startHandoverWithUncopiedEvent();
 
