@@ -143,7 +143,8 @@ final class AttemptSchedule {
       nextAttemptAt = now + backoff;
     } else if (!isSent() && position != null && !tryAcquireAttempt(candidates, now)) {
       wasFirstAttemptRefused = true;
-      nextAttemptAt = now + AttemptBudget.RAMP_NANOS / 2;
+      nextAttemptAt =
+          now + Math.max(AttemptBudget.RAMP_NANOS, position.measureOverdueNanos(now)) / 2;
       return List.of();
     } else if (isSent() && !tryAcquireAttempt(candidates, now)) {
       nextAttemptAt = now < getOverdueAt() ? getOverdueAt() : now + recordOverdueAttempts(now);
@@ -242,8 +243,11 @@ final class AttemptSchedule {
         return AttemptBudget.RETRY_SHARE;
       }
     }
-    return AttemptBudget.computeOverdueShare(
-        Objects.requireNonNull(read.findPendingPosition()).measureOverdueNanos(now));
+    long overdueNanos = Objects.requireNonNull(read.findPendingPosition()).measureOverdueNanos(now);
+    // With a long timeout, the other keys' futile fallbacks must not cost this one its answer.
+    return overdueNanos > MAX_BACKOFF_NANOS
+        ? AttemptBudget.UNLIMITED_SHARE
+        : AttemptBudget.computeOverdueShare(overdueNanos);
   }
 
   /** Returns whether a replica has recently failed, or given a bound that the sum makes stale. */

@@ -73,13 +73,8 @@ final class DecisionWrite implements RecordListener, KeyListener {
   /** Outlives the decision, so it refers to none of its state. */
   private record ShedListener(ReadNames readNames) implements RecordListener {
     @Override
-    public @Nullable String findCatalogError() {
-      return readNames.findRemovedName();
-    }
-
-    @Override
-    public boolean readsNamedVersion() {
-      return readNames.hasNamedVersion();
+    public ReadNames findReadNames() {
+      return readNames;
     }
 
     @Override
@@ -539,13 +534,8 @@ final class DecisionWrite implements RecordListener, KeyListener {
   }
 
   @Override
-  public @Nullable String findCatalogError() {
-    return readNames.findRemovedName();
-  }
-
-  @Override
-  public boolean readsNamedVersion() {
-    return readNames.hasNamedVersion();
+  public ReadNames findReadNames() {
+    return readNames;
   }
 
   @Override

@@ -20,7 +20,6 @@ import io.freshpipe.protocol.message.Response;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,10 +33,6 @@ final class PendingRead {
 
   private static final int MAX_EXPIRED_ANSWER_COUNT = 3;
   static final long BUDGET_NANOS = Limits.STALENESS_BUDGET.toNanos();
-
-  // How a restored node, whose metadata version may be lower than the client's, can refuse a read.
-  private static final Set<ErrorCode> REFRESH_ERROR_CODES =
-      Set.of(ErrorCode.BEHIND, ErrorCode.NOT_REPLICA, ErrorCode.UNKNOWN_VIEW);
 
   private final CoreContext context;
   private final ReplicaSelector selector;
@@ -546,18 +541,7 @@ final class PendingRead {
     } else {
       failures.recordError(nodeId, Endpoint.describeFailure(response));
       if (response instanceof Response.Failure failure) {
-        context.routing().observeVersion(nodeId, failure.metadataVersion());
-        if (REFRESH_ERROR_CODES.contains(failure.code())) {
-          context.routing().requestRefresh(nodeId);
-        }
-        // A node whose metadata is older than the client's cannot show that a view is unknown.
-        boolean isOutdated =
-            failure.code() == ErrorCode.UNKNOWN_VIEW
-                && failure.metadataVersion() < context.routing().getTable().metadataVersion();
-        if (failure.code() == ErrorCode.NULL_GROUP) {
-          failures.recordNullGroup(failure);
-        }
-        onFailure(nodeId, isOutdated ? ErrorCode.UNAVAILABLE : failure.code(), now);
+        onFailure(nodeId, target.classifyFailure(nodeId, failure), now);
       }
     }
     changeListener.run();

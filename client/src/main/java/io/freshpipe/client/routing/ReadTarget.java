@@ -15,12 +15,17 @@ import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.ViewFingerprint;
 import java.nio.charset.StandardCharsets;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link PendingRead} asks for. It creates the requests, and verifies their answers. */
 final class ReadTarget {
   private static final int MAX_SESSION_WAIT_MILLIS = 50;
   private static final int MAX_LATEST_WAIT_MILLIS = 500;
+
+  // How a restored node, whose metadata version may be lower than the client's, can refuse a read.
+  private static final Set<ErrorCode> REFRESH_ERROR_CODES =
+      Set.of(ErrorCode.BEHIND, ErrorCode.NOT_REPLICA, ErrorCode.UNKNOWN_VIEW);
 
   private final CoreContext context;
   private final ReplicaSelector selector;
@@ -169,6 +174,22 @@ final class ReadTarget {
       return null;
     }
     return new Answer(nodeId, view.definition(), response, summedBound, sentAt, now);
+  }
+
+  /** Records what a node's refusal shows, and returns the code as which it counts. */
+  ErrorCode classifyFailure(int nodeId, Response.Failure failure) {
+    context.routing().observeVersion(nodeId, failure.metadataVersion());
+    if (REFRESH_ERROR_CODES.contains(failure.code())) {
+      context.routing().requestRefresh(nodeId);
+    }
+    // A node whose metadata is older than the client's cannot show that a view is unknown.
+    boolean isOutdated =
+        failure.code() == ErrorCode.UNKNOWN_VIEW
+            && failure.metadataVersion() < context.routing().getTable().metadataVersion();
+    if (failure.code() == ErrorCode.NULL_GROUP) {
+      failures.recordNullGroup(failure);
+    }
+    return isOutdated ? ErrorCode.UNAVAILABLE : failure.code();
   }
 
   /** Prepares the next attempts for a version that was promoted with other request fields. */

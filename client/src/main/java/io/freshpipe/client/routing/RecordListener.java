@@ -6,16 +6,23 @@ import org.jspecify.annotations.Nullable;
 interface RecordListener {
   RecordListener NONE = new RecordListener() {};
 
+  /** Returns what the event's decision reads, or null if it has none. */
+  default @Nullable ReadNames findReadNames() {
+    return null;
+  }
+
   /**
    * Returns why a newer catalog forbids the write, or null. It applies until a key has stored it.
    */
   default @Nullable String findCatalogError() {
-    return null;
+    ReadNames names = findReadNames();
+    return names == null ? null : names.findRemovedName();
   }
 
   /** Returns whether the drop of an inactive version can cause a {@link #findCatalogError}. */
   default boolean readsNamedVersion() {
-    return false;
+    ReadNames names = findReadNames();
+    return names != null && names.hasNamedVersion();
   }
 
   /** Returns whether the caller already has a result, so that the records may wait. */
