@@ -42,3 +42,11 @@ That build was then run on quiet CPUs, and two causes were left:
 
 The two changes were not measured separately. The costly key itself is timely at 150 decisions a second, and for under 2% at 1,000, before and after.
 Other keys are now timely, but their median is six times the 4 ms beside a cheap view, because one evaluation cannot be interrupted. The next step is to evaluate costly rows on a worker.
+
+## The longest list
+
+With `n: 256`, each read rebuilt a heap of 288 candidates that the previous read had left in order. `TopValues` now sorts them, which takes linear time then.
+A selection from 146,000 values, after one update, fell from 75 to 13 µs, and from 8.6 to 3.2 with `n: 5`.
+
+In one run of the tester's script with `n: 256`, 1,000 decisions a second on that key were all timely, as were those on other keys, whose median rose from 3 to 12 ms. There is no run before the change.
+Evaluation on a worker was not built. A key whose row takes milliseconds at each of 1,000 positions a second needs several cores wherever it runs.

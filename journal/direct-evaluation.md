@@ -1,6 +1,6 @@
 # The cost of rows on the event loop
 
-**Problem.** Six cores must hold load factor 10, and each node's loop saturated at about 9. Reads and folds were 62% of it, so they had to cost half as much. **They now cost about a seventh less.**
+**Problem.** Six cores must hold load factor 10, and each node's loop saturated at about 9. Reads and folds were 62% of it, so they had to cost half as much. **That is missed: the rows' part of them costs about a tenth less.**
 
 ## Method
 
@@ -23,6 +23,15 @@ So over half of a read waits for memory or folds a hot row's new updates. On day
 | A read loads its chain's node and its base row together, and reaches the cache's index and slots through four objects fewer. | -2%; -5% | -3%; -1% |
 | An answer skips the failures and capped values of a row that has none. | 0; -2% | 0; -4% |
 | `DenseRegisters`: a busy sketch's levels have a byte for each register, in place of a repack. | 0; -3% | 0; -4% |
+
+Together, in one further run of the first and the last build:
+
+| µs | before | after |
+| --- | --- | --- |
+| sparse: a record; a read | 0.62-0.73; 8.9-10.5 | 0.60-0.67; 8.4-9.0 |
+| day 35: a record; a read | 0.61-0.72; 18.2-21.1 | 0.53-0.67; 15.5-18.7 |
+
+No cluster was run with and without these changes, so their effect on the capacity is unmeasured.
 
 ## What failed
 
@@ -49,6 +58,9 @@ These are single runs on a quiet machine, after the first three changes, with th
 | 12; two | 3,714 | 49; infinite | 0.7x | 5.66; 3.83 |
 
 Two loops answer more decisions in time, but their connections' loop and their smaller batches take the replays' CPU time. So at factor 10 the six cores are the limit too, and the default stays one loop.
+
+With the JVM's default inlining limits, one loop at factor 10 had 5,876 late decisions and took 2.70 cores, while the compilers took 0.41 instead of 0.16. That is one run, and worth repeating.
+On 21 cores, the same build held factor 33.4 in one run, with a context age p99.9 of 72 ms. It took 15.9 cores, against a target of 14: 9.6 for loops, 2.5 for replays and 2.0 for sealing.
 
 ## What stands in the way
 

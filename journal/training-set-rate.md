@@ -52,3 +52,21 @@ The nodes' profile is flat: no method has over 5%. They idle while the command j
 A set of 40,000 rows takes 5.7 s, so 1.2 million cannot reach 200,000 rows/s until that fixed cost falls. Loading DuckDB's library is 0.5 s of it.
 Beside two saturated clusters on one machine, six runs of the `bulk` drill had 67,000 to 80,000 rows/s.
 Distributing the encoded rows into time ranges, and joining each in memory, would replace half of that last stage, but needs a Parquet writer that appends ranges.
+
+## The command's own CPU time
+
+For 1.2 million rows, the command took about 36 s of CPU time, and the nodes' scans 18. So six CPUs would need 6 s for the command alone, which is the whole target.
+
+| part of the command's samples | share |
+| --- | --- |
+| The JIT compiler | 30% |
+| DuckDB's operators, with their page faults | about 25% |
+| Decoding pages for DuckDB | 17% |
+| Receiving and storing pages | 17% |
+| Start-up | about 10% |
+
+The command now has a node's inlining limits, inspects no other command, loads DuckDB while it connects, and stores a page without decoding it.
+With the nodes on the same three CPUs, in one run each, its CPU time fell from 31.2 to 27.4 s, and its run from 22.8 to 19.1. The changes were not separated, and the nodes were warmer in the second run.
+The `bulk` drill then had 64,000 rows/s with only three CPUs for the nodes, on a busy machine. It has not been repeated on quiet CPUs.
+
+The stages still follow each other, so the nodes and the command are each idle for half of the time. Overlapping them needs ranges of time that are joined and written in turn.
