@@ -82,6 +82,14 @@ The times vary by a fifth between runs. A session's first sends were 22% of a de
 The checker indexes its sampled keys by array, boxes no offsets, and reuses an empty oracle state.
 At factor 24 with no replay, on a quiet 32-core machine, the generator took 7.46 cores before all these changes and 6.86 after, in one run of 15 s each. The nodes differed too.
 
+## The generator's heap
+
+At factor 24 with replays, the generator's soft limit made it collect every 2 s, which is as long as the checker keeps an event. On a busy host, the collector took 3.6 of 10.4 cores.
+With Shenandoah and a heap of 8 GB on a quiet host, it took 0.7 of 5.4: clients 2.1, the checker 1.3 and the drivers 1.0.
+
+The limit now has 30 KB for each event a second, instead of 12. At factor 8 on three CPUs, the collector took 0.39 core in one run, between two runs of 0.68 and 0.57. Those had 76% and 47% of their decisions late, against 8%.
+Factor 24 was not measured again. Even with no collector, it would miss the target of 4 cores.
+
 ## A cold client
 
 In a new JVM on two CPUs, at 750 decisions a second, the slowest of the first 125 ms took this long:

@@ -23,8 +23,8 @@ final class HeapSizing {
 
   private static final long BYTES_PER_KEY_AND_CLIENT = 48;
 
-  /** A few seconds of garbage, and of the events that the checker retains. */
-  private static final long BYTES_PER_EVENT_A_SECOND = 12_000;
+  /** Each collection copies the checker's last 2 s of events, so it should not run every 2 s. */
+  private static final long BYTES_PER_EVENT_A_SECOND = 30_000;
 
   /** Covers the collector's overshoot of the limit, and one rise of it. */
   private static final double COMMITTED_PER_LIMIT_BYTE = 1.6;
