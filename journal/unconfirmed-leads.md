@@ -64,3 +64,8 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - Refuted: in simulator seed 336 with append rounds forced on, a `before_write` answer seemed to precede no event. It named a child that was still copying, and the parent had the event at that offset.
 - Seen once each, on saturated CPUs under repeated faults: a rekey of 120,000 events did not end in 200 s, and an erasure with index nodes was still `PURGING` after 220 s.
 - Refuted: in simulator seed 3389 at a108eda4, the final search for an erased key could not read a segment. The seed corrupts one page of one replica's copy, which nothing had read yet. The node replaced it by itself 15 s later, and the search, which now waits for that, found no key.
+
+## A dead voter's removal under changing loads
+
+`JAVA_OPTIONS="-Dpacing=true -Dscenario=RESTART_BESIDE_DEAD_NODE" scripts/simulate 1 80` fails three seeds, at 8f7b1f75 and at 221a5866. Seeds 16 and 78 fail at both.
+In one such failure, seed 5018, a group still had the dead voter after 2.5 to 3 s, so the restarted replica waited for its report. No promise of safety was broken. The cause was not traced.
