@@ -78,7 +78,7 @@ Three nodes had six cores of a quiet machine, and three such clusters ran side b
 | The same with two shards | the first form | 0; 0 | 139; 149 | 2.2; 2.4x | none |
 
 A run at factor 7 has 252,000 decisions. The final build still had the rule of the last section. One more round is left out, in which the host withheld a tenth of the CPUs: 7 and 8% were late at factor 7, with either admission.
-Why context ages were longer in the later runs was not traced; other changes had landed too.
+Why context ages were longer in the later runs was not traced; those builds had other changes too.
 
 **Polls follow the load, and no longer the pacing interval.** At factor 1 they had raised the median read from 0.52 to 0.92 ms, and saved no CPU time. They now start at a load of 0.5.
 Two runs then had a median of 0.48 and 0.52 ms, on 1.92 and 1.89 cores. Release 0.4.0 had 0.59.

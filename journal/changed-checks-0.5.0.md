@@ -87,3 +87,31 @@ The only removed one, `session-read-flushes`, went with its code; its successor 
 | `ArchitectureTest` | It ignores class names in string literals, and checks two more modules. |
 | `node-faults`, `zone-faults` | Their load lasts 300 s, not 240. Their limits are unchanged. |
 | `summarize.py` | A replay ends when each node first finishes it, so a later crash's repair does not count. |
+
+## After 8f7b1f75
+
+A third review (a model) that wrote none of the changes read the changed lines of 84 files of tests, checkers and workloads, and the 60 changed mutations. No mutation was removed.
+It ran 31 mutations: those whose patch or test changed in substance, and those of a backfill's lookup and admission. Each was detected.
+
+### Weaker, and restored
+
+`SharedReplayTest#damagedBaseIsNotCopied` had stopped its peers from copying unfinished bases. It runs both ways again, and both fail without the damage.
+With such copies the old limit of 12,000 folded events fails, at 6,476, since a peer rightly folds only the rest. That case requires over 6,000, and equal answers.
+
+### Weaker, and kept
+
+| Check | Why |
+| --- | --- |
+| `OverloadedLeaderTest` | Steps of 2 s are now checked after a restart, not a pause. A paused node fails the old limit of two leaderships in its first second: it gets all 20, which a new test requires. |
+| The bench's `AdminClient` | It repeats a deferred promotion or drop for 15 minutes, not 60 s, because a starved node on 100 machines took longer. So a run or drill no longer fails for that delay alone. |
+| `ClientHistory`, the bench's checker | With `fallback: session` and an unacknowledged write, a fallback is checked as a `session` read. A third of the simulator's decisions with `write` use that option. The default's checks are unchanged. |
+
+### As strict
+
+| Check | Why |
+| --- | --- |
+| `RecentIdMemoryTest`, `RekeyTest` | A sorted backfill needs no worker, so both first seal a later event. Both assert that the stall held the row. No other test stalls a backfill's worker. |
+| `rekey-checks-at-append`, `heartbeats-before-follower-append` | Both survived their tests at 8f7b1f75. New tests detect them. |
+| `ReferenceCompilerTest` | A copy without its failure field now gets one, so that refusal is gone. `ReferenceTest` requires the mark. |
+| `ExportCursorIntegrationTest` | The expected failure passes. A narrower one, beyond 4,096 missing copies, replaces it. |
+| `JvmThreadsTest`, `AcknowledgmentBatchTest` | Their assertions are in `BackgroundThreadsTest` and `ResponseBatchTest`. |

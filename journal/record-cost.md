@@ -80,7 +80,7 @@ Recent ids take 2.1 GiB of each node's heap at the whole of Kestrel Pay. `HeapSi
 same headroom as all other live data, so the heap grew by 4 GiB more while the load ran, and new
 pages had to be touched. They are arrays without references, so four fifths of them now get none.
 
-Two runs of each on the bench box, 70 s of warm-up and 20 s measured, nodes on 21 CPUs:
+Two runs of each on a 32-core machine, 70 s of warm-up and 20 s measured, nodes on 21 CPUs:
 
 | | Resident GiB for each node | Late decisions | Context age p99.9 | Cores |
 | --- | --- | --- | --- | --- |

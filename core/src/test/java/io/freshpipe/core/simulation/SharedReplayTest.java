@@ -325,10 +325,10 @@ class SharedReplayTest {
     requireEqualAnswers(NODE_IDS);
   }
 
-  @Test
-  void damagedBaseIsNotCopied() {
-    // The peers then copy no unfinished base, which would spare them most of the fold.
-    startCluster(1, 10, 2 * EVENT_COUNT);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedBaseIsNotCopied(boolean copiesUnfinishedBases) {
+    startCluster(1, 10, copiesUnfinishedBases ? 500 : 2 * EVENT_COUNT);
     startReplay(2000);
     int builderId = waitForBuilder();
     // An earlier base only saves progress, and no peer needs it.
@@ -342,7 +342,9 @@ class SharedReplayTest {
     getFiles(builderId).corruptByte(base.name(), base.sizeBytes() / 2);
     waitUntilReady(20);
 
-    assertThat(sumFoldedCounts()).isGreaterThanOrEqualTo(2L * EVENT_COUNT);
+    // A peer that has copied an unfinished base folds only the events after it.
+    assertThat(sumFoldedCounts())
+        .isGreaterThanOrEqualTo(copiesUnfinishedBases ? EVENT_COUNT + 1L : 2L * EVENT_COUNT);
     requireEqualAnswers(NODE_IDS);
   }
 
