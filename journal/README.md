@@ -201,6 +201,7 @@ Each entry records one decision or measurement as it was made: the problem, the 
 - [Fault drills on real processes](fault-drills.md)
 - [Drills on separate machines](drills-on-separate-machines.md)
 - [The drills on 0.4.0](drills-on-0.4.0.md)
+- [The drills on 0.5.0](drills-on-0.5.0.md)
 - [Faults under load, run again](load-faults-rerun.md)
 - [Mutations that survived](mutations-that-survived.md)
 - [Drills whose checks were loosened or missing](loosened-drill-checks.md)

@@ -73,5 +73,8 @@ The warm-up now goes on after readiness, until it has made 30,000 writes or live
 
 Resident memory also grew by 2 GB in the first minute, while system calls and steal time took 0.25 core more than later. About 1.3 GB of that was row pages, so the warm-up now reserves those for a second version. That, and reads after readiness, came after this run.
 
+Three local nodes that share no CPU finish 11,000 writes before readiness anyway. With all of these changes they compiled for 4.0 s in the first 25 s of load, instead of 4.4.
+Their late decisions rose from 4,748 to 6,270, nearly all in the first 5 s of a cold generator on two CPUs. That is one run each, so the reserved pages have no measured gain.
+
 **What is left has no single cause.** On three local nodes, the load's first 40 s made 220 compiled methods trap, 172 times for a branch that had never been taken, and took 5.6 s of compilation after 20 s before it.
 The first were the lengths of strings and null fields, which the scratch load now has. The rest were spread over replays, history, file transfers and the real rows' shapes.
