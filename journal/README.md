@@ -211,6 +211,7 @@ Each entry records one decision or measurement as it was made: the problem, the 
 - [Promise audit](promise-audit.md)
 - [The audit of release 0.3.0](third-release-audit.md)
 - [Maintainer review](maintainer-review.md)
+- [The layers of `core`](core-layers.md)
 - [Following the manual as a new user](deployment-trial.md)
 - [Contradictions in the manual of 0.3.0](manual-contradictions.md)
 

@@ -33,7 +33,7 @@ that is parsed or encoded. The measured column is at 300,000 events/s on an idle
 The rows marked "about" divide the first by its shares in other profiles. The floor would allow 1.4 million events/s.
 The disk (about 110 MB/s for three replicas at 300,000) and the network are far from their limits.
 
-`io.freshpipe.core.replay.LivePathBenchmark` (the cli module's test classes) runs the stages alone on one thread, with 100
+`io.freshpipe.core.serving.view.LivePathBenchmark` (the cli module's test classes) runs the stages alone on one thread, with 100
 records a batch. It gave 146 ns for projection, 459 for the row, 220 for reads and 765 for sealing (shared). In a node the
 first three cost about twice that. Smaller batches, and a second version that is attached during much of each replay, explain
 part of the difference.

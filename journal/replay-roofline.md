@@ -9,7 +9,7 @@ row for each run.
 
 ## Method
 
-`io.freshpipe.core.replay.ReplayBenchmark` (the cli module's test classes) seals a workload's events into real segment
+`io.freshpipe.core.serving.view.ReplayBenchmark` (the cli module's test classes) seals a workload's events into real segment
 files and runs `BuildTask` on them, on one thread. It reports that thread's CPU time, which includes the kernel's share of
 cold reads, and a checksum of 100,000 answers. The checksums were the same before and after, in every scenario.
 

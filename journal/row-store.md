@@ -33,7 +33,7 @@ The [third version](#the-third-version-bit-packing) changed the encodings and li
 
 ## Measurements of the first version
 
-`io.freshpipe.core.feature.RowStoreBenchmark SCENARIO` (core's test classes) folds 7 to 8 million events into 20 features
+`io.freshpipe.core.compute.feature.RowStoreBenchmark SCENARIO` (core's test classes) folds 7 to 8 million events into 20 features
 on one thread. The host is a 32-core AMD EPYC virtual machine with Temurin 25, G1 and a 4 GiB heap. Its load average was
 20 to 30, and variants ran at the same time instead of alternately, so differences under 20% are noise. Ranges cover
 three repetitions in one JVM; the first includes compilation. The total includes generating and projecting the event.

@@ -2,6 +2,7 @@ package io.freshpipe.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -34,6 +35,7 @@ class ArchitectureTest {
   // A string literal is no dependency: the local cluster names the main class of its processes.
   private static final Pattern CLASS_REFERENCE =
       Pattern.compile("(?<!\")io\\.freshpipe\\.([a-z0-9.]+)\\.[A-Z]");
+  private static final Pattern CODE_TAG = Pattern.compile("\\{@code[\\s*]+(\\w+)}");
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -97,6 +99,34 @@ class ArchitectureTest {
     assertThat(CycleDetector.detectCycles(packages, edges.values())).map(Cycle::getEdges).isEmpty();
   }
 
+  @Test
+  void usesOnlyWhatCoresPackageInfosAllow() {
+    assertThat(DEPENDENCIES)
+        .filteredOn(each -> getModule(each.origin()).equals("core"))
+        .filteredOn(each -> getModule(each.target()).equals("core"))
+        .isNotEmpty()
+        .filteredOn(each -> !isAllowedByPackageInfo(each))
+        .isEmpty();
+  }
+
+  @Test
+  void declaresAnOrderOfCoresLayers() {
+    Set<String> packages =
+        DEPENDENCIES.stream()
+            .map(Dependency::origin)
+            .filter(name -> getModule(name).equals("core"))
+            .flatMap(name -> Stream.of(name, getLayer(name)))
+            .collect(Collectors.toSet());
+    List<Dependency> edges = new ArrayList<>();
+    for (String origin : packages) {
+      readAllowedSiblings(origin)
+          .forEach(target -> edges.add(new Dependency(origin, target, "package-info.java")));
+    }
+
+    assertThat(edges).isNotEmpty().map(Dependency::target).isSubsetOf(packages);
+    assertThat(CycleDetector.detectCycles(packages, edges)).map(Cycle::getEdges).isEmpty();
+  }
+
   /**
    * The client's public types must stay in one package, which therefore has two layers: the values
    * that {@code routing} uses, and the facade that uses {@code routing}.
@@ -157,6 +187,35 @@ class ArchitectureTest {
 
   private static String getModule(String packageName) {
     return packageName.split("\\.", 2)[0];
+  }
+
+  /** Returns {@code core.log} for {@code core.log.write}. */
+  private static String getLayer(String packageName) {
+    return "core." + packageName.split("\\.", 3)[1];
+  }
+
+  private static boolean isAllowedByPackageInfo(Dependency dependency) {
+    String originLayer = getLayer(dependency.origin());
+    String targetLayer = getLayer(dependency.target());
+    return originLayer.equals(targetLayer)
+        ? readAllowedSiblings(dependency.origin()).contains(dependency.target())
+        : readAllowedSiblings(originLayer).contains(targetLayer);
+  }
+
+  /** Returns the layers or packages that a package-info of core names after "May use". */
+  private static List<String> readAllowedSiblings(String packageName) {
+    Path file =
+        Path.of(
+            "../core/src/main/java/io/freshpipe",
+            packageName.replace('.', '/'),
+            "package-info.java");
+    assertThat(file).content().contains("<p>May use");
+    String parentPrefix = packageName.substring(0, packageName.lastIndexOf('.') + 1);
+    return CODE_TAG
+        .matcher(contentOf(file.toFile()).split("<p>May use", 2)[1])
+        .results()
+        .map(match -> parentPrefix + match.group(1))
+        .toList();
   }
 
   private static String getRelativePackage(JavaClass type) {

@@ -1,7 +1,7 @@
 package io.freshpipe.server;
 
 import io.freshpipe.client.FreshpipeClient;
-import io.freshpipe.core.rekey.RekeyWorker;
+import io.freshpipe.core.operations.rekey.RekeyWorker;
 import io.freshpipe.protocol.scan.RekeyRange;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

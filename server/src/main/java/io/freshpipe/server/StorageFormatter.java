@@ -1,15 +1,15 @@
 package io.freshpipe.server;
 
-import io.freshpipe.core.backup.RestoreAttempt;
-import io.freshpipe.core.backup.RestorePoint;
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.control.InitialMetadata;
-import io.freshpipe.core.control.MetadataCodec;
-import io.freshpipe.core.control.NodeRole;
-import io.freshpipe.core.control.Placement;
-import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.base.freshness.Watermark;
+import io.freshpipe.core.controller.InitialMetadata;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
+import io.freshpipe.core.metadata.cluster.MetadataCodec;
+import io.freshpipe.core.metadata.cluster.NodeRole;
+import io.freshpipe.core.metadata.cluster.Placement;
 import io.freshpipe.core.node.FoundingStorage;
-import io.freshpipe.core.objects.RoleRecord;
+import io.freshpipe.core.operations.backup.RestoreAttempt;
+import io.freshpipe.core.operations.backup.RestorePoint;
+import io.freshpipe.core.storage.objects.RoleRecord;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.server.config.ConfigException;
 import io.freshpipe.server.config.NodeConfig;

@@ -1,7 +1,7 @@
 package io.freshpipe.cli.admin;
 
 import io.freshpipe.cli.error.CommandException;
-import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.metadata.cluster.AdminResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package io.freshpipe.cli.admin;
 import static io.freshpipe.cli.admin.TextFormats.formatBytes;
 import static io.freshpipe.cli.admin.TextFormats.formatValue;
 
-import io.freshpipe.core.freshness.FreshnessBudget;
+import io.freshpipe.core.base.freshness.FreshnessBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

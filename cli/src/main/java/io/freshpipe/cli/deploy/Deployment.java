@@ -1,7 +1,7 @@
 package io.freshpipe.cli.deploy;
 
 import io.freshpipe.cli.error.CommandException;
-import io.freshpipe.core.control.NodeRole;
+import io.freshpipe.core.metadata.cluster.NodeRole;
 import io.freshpipe.server.config.NodeConfig;
 import io.freshpipe.server.config.NodeConfigFile;
 import io.freshpipe.server.config.NodeEndpoint;

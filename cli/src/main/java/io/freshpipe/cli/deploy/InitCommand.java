@@ -1,7 +1,7 @@
 package io.freshpipe.cli.deploy;
 
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.control.NodeRole;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
+import io.freshpipe.core.metadata.cluster.NodeRole;
 import io.freshpipe.server.StorageFormatter;
 import io.freshpipe.server.config.DataSizes;
 import io.freshpipe.server.config.NodeConfigFile;

@@ -1,8 +1,8 @@
 package io.freshpipe.cli.deploy;
 
 import io.freshpipe.cli.error.CommandException;
-import io.freshpipe.core.control.NodeRole;
-import io.freshpipe.core.pipeline.DurationParser;
+import io.freshpipe.core.compute.pipeline.DurationParser;
+import io.freshpipe.core.metadata.cluster.NodeRole;
 import io.freshpipe.server.security.Role;
 import java.io.IOException;
 import java.io.PrintWriter;

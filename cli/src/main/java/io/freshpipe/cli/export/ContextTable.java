@@ -1,7 +1,7 @@
 package io.freshpipe.cli.export;
 
 import io.freshpipe.client.StoredKeys;
-import io.freshpipe.core.expression.ViewScopes;
+import io.freshpipe.core.compute.expression.ViewScopes;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;

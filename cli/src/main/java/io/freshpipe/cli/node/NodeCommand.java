@@ -1,6 +1,6 @@
 package io.freshpipe.cli.node;
 
-import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.base.runtime.HeapBudget;
 import io.freshpipe.server.NodeServer;
 import io.freshpipe.server.config.NodeConfigFile;
 import io.freshpipe.server.process.FatalErrors;

@@ -1,9 +1,9 @@
 package io.freshpipe.cli.node;
 
 import io.freshpipe.cli.error.CommandException;
-import io.freshpipe.core.backup.RestorePoint;
-import io.freshpipe.core.control.ControlPlane;
-import io.freshpipe.core.objects.RoleRecord;
+import io.freshpipe.core.controller.ControlPlane;
+import io.freshpipe.core.operations.backup.RestorePoint;
+import io.freshpipe.core.storage.objects.RoleRecord;
 import io.freshpipe.server.StorageFormatter;
 import io.freshpipe.server.config.NodeConfig;
 import io.freshpipe.server.config.NodeConfigFile;

@@ -1,9 +1,9 @@
 package io.freshpipe.cli.node;
 
-import io.freshpipe.core.backup.RestorePoint;
-import io.freshpipe.core.backup.RoleSelector;
-import io.freshpipe.core.objects.RestoreRole;
-import io.freshpipe.core.objects.RoleRecord;
+import io.freshpipe.core.operations.backup.RestorePoint;
+import io.freshpipe.core.operations.backup.RoleSelector;
+import io.freshpipe.core.storage.objects.RestoreRole;
+import io.freshpipe.core.storage.objects.RoleRecord;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;

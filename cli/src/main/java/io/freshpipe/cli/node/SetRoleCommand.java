@@ -1,6 +1,6 @@
 package io.freshpipe.cli.node;
 
-import io.freshpipe.core.objects.RestoreRole;
+import io.freshpipe.core.storage.objects.RestoreRole;
 import io.freshpipe.server.config.NodeConfigFile;
 import io.freshpipe.server.objects.ObjectStores;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package io.freshpipe.cli.pipelinetest;
 
 import io.freshpipe.cli.admin.TextFormats;
 import io.freshpipe.cli.error.CommandException;
-import io.freshpipe.core.pipeline.EvaluationRulesPlanner;
-import io.freshpipe.core.pipeline.PipelineCompiler;
+import io.freshpipe.core.compute.pipeline.EvaluationRulesPlanner;
+import io.freshpipe.core.compute.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.io.IOException;
 import java.io.PrintWriter;

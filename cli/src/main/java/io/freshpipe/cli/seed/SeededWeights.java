@@ -7,7 +7,7 @@ import io.freshpipe.bench.workload.GeneratedEvent;
 import io.freshpipe.bench.workload.KeySpace;
 import io.freshpipe.bench.workload.ViewModel;
 import io.freshpipe.bench.workload.Workload;
-import io.freshpipe.core.control.PartitionWeigher;
+import io.freshpipe.core.controller.PartitionWeigher;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.util.Arrays;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import io.freshpipe.cli.Main;
-import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.metadata.cluster.AdminResult;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -7,7 +7,7 @@ import io.freshpipe.cli.Main;
 import io.freshpipe.cli.cluster.ClusterOptions;
 import io.freshpipe.cli.cluster.LocalCluster;
 import io.freshpipe.cli.cluster.LocalNode;
-import io.freshpipe.core.runtime.FeatureLevels;
+import io.freshpipe.core.base.runtime.FeatureLevels;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;

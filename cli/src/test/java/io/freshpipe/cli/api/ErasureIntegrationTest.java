@@ -3,10 +3,10 @@ package io.freshpipe.cli.api;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.objects.ObjectKey;
-import io.freshpipe.core.objects.ObjectManifest;
-import io.freshpipe.core.objects.StoredErasures;
-import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.base.runtime.ObjectStore;
+import io.freshpipe.core.storage.objects.ObjectKey;
+import io.freshpipe.core.storage.objects.ObjectManifest;
+import io.freshpipe.core.storage.objects.StoredErasures;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.server.disk.DirectoryStore;
 import java.io.File;

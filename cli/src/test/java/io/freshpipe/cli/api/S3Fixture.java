@@ -4,7 +4,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.freshpipe.cli.cluster.LocalCluster;
 import io.freshpipe.cli.deploy.ClusterLayout;
-import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.base.runtime.ObjectStore;
 import io.freshpipe.server.config.NodeConfigFile;
 import io.freshpipe.server.objects.ObjectStores;
 import java.io.IOException;

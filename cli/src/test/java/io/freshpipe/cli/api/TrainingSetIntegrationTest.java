@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.FreshpipeClient;
-import io.freshpipe.core.pipeline.PipelineCompiler;
+import io.freshpipe.core.compute.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.io.IOException;
 import java.math.BigInteger;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.freshpipe.client.Credentials;
-import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.base.runtime.FileStore;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.server.config.SecurityFiles;
 import io.freshpipe.server.disk.DataDirectory;

@@ -3,7 +3,7 @@ package io.freshpipe.cli.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshpipe.core.control.ControlPlane;
+import io.freshpipe.core.controller.ControlPlane;
 import io.freshpipe.server.disk.DataDirectory;
 import io.freshpipe.server.disk.DiskFileStore;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package io.freshpipe.cli.seed;
 
 import io.freshpipe.bench.workload.KeySpace;
 import io.freshpipe.bench.workload.Workload;
-import io.freshpipe.core.runtime.FileStore;
-import io.freshpipe.core.view.OfflineBases;
+import io.freshpipe.core.base.runtime.FileStore;
+import io.freshpipe.core.serving.view.OfflineBases;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.server.disk.DataDirectory;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.bench.workload.SeededHistory;
 import io.freshpipe.bench.workload.WorkloadFile;
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.control.InitialMetadata;
-import io.freshpipe.core.control.NodeInfo;
+import io.freshpipe.core.controller.InitialMetadata;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
+import io.freshpipe.core.metadata.cluster.NodeInfo;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.io.IOException;

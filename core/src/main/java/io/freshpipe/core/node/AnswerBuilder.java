@@ -1,12 +1,12 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.feature.AnswerComposer;
-import io.freshpipe.core.feature.GroupValues;
+import io.freshpipe.core.compute.feature.AnswerComposer;
+import io.freshpipe.core.compute.feature.GroupValues;
 import io.freshpipe.core.node.ReadOutcome.Rows;
-import io.freshpipe.core.rowstore.RowStore;
-import io.freshpipe.core.serving.ErasedValueMasker;
-import io.freshpipe.core.serving.EvaluatedRow;
-import io.freshpipe.core.serving.ReadPlan;
+import io.freshpipe.core.serving.index.ErasedValueMasker;
+import io.freshpipe.core.serving.index.EvaluatedRow;
+import io.freshpipe.core.serving.index.ReadPlan;
+import io.freshpipe.core.storage.rowstore.RowStore;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.ViewAnswers;
 import java.util.HashMap;

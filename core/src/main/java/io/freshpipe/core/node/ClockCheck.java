@@ -1,7 +1,7 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.base.freshness.Watermark;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
 import io.freshpipe.protocol.message.ClockBaselines;
 import io.freshpipe.protocol.message.Request.Read;
 import io.freshpipe.protocol.message.Response;

@@ -1,10 +1,10 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.raft.CommitReport;
-import io.freshpipe.core.raft.FrameStamp;
-import io.freshpipe.core.raft.Membership;
-import io.freshpipe.core.raft.RaftGroup;
-import io.freshpipe.core.transport.PeerChannel;
+import io.freshpipe.core.consensus.raft.CommitReport;
+import io.freshpipe.core.consensus.raft.FrameStamp;
+import io.freshpipe.core.consensus.raft.Membership;
+import io.freshpipe.core.consensus.raft.RaftGroup;
+import io.freshpipe.core.consensus.transport.PeerChannel;
 import io.freshpipe.protocol.ByteReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

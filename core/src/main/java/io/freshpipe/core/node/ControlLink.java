@@ -1,9 +1,9 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.raft.FrameStamp;
-import io.freshpipe.core.restore.LocalHistory;
-import io.freshpipe.core.transport.MetadataStamp;
+import io.freshpipe.core.consensus.raft.FrameStamp;
+import io.freshpipe.core.consensus.transport.MetadataStamp;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
+import io.freshpipe.core.metadata.restore.LocalHistory;
 import io.freshpipe.protocol.message.HistoryId;
 import java.util.Map;
 import java.util.Objects;

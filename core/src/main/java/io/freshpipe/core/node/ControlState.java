@@ -1,8 +1,8 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.control.ControlPlane;
-import io.freshpipe.core.restore.LocalHistory;
+import io.freshpipe.core.controller.ControlPlane;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
+import io.freshpipe.core.metadata.restore.LocalHistory;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.history.PartitionHistory;
-import io.freshpipe.core.runtime.FileStore;
-import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.core.base.runtime.FileStore;
+import io.freshpipe.core.base.runtime.SlicedTask;
+import io.freshpipe.core.storage.history.PartitionHistory;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.admission.PermitBucket;
-import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.base.admission.PermitBucket;
+import io.freshpipe.core.base.runtime.NodeClock;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

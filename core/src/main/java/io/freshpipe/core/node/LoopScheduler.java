@@ -1,8 +1,8 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.admission.BackgroundScheduler;
-import io.freshpipe.core.admission.PermitBucket;
-import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.base.admission.BackgroundScheduler;
+import io.freshpipe.core.base.admission.PermitBucket;
+import io.freshpipe.core.base.runtime.NodeClock;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.base.runtime.NodeClock;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 

@@ -1,9 +1,9 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.control.PeerGate;
-import io.freshpipe.core.transport.PeerAdmission;
-import io.freshpipe.core.transport.PeerIdentity;
-import io.freshpipe.core.transport.PeerNetwork;
+import io.freshpipe.core.consensus.transport.PeerAdmission;
+import io.freshpipe.core.consensus.transport.PeerIdentity;
+import io.freshpipe.core.consensus.transport.PeerNetwork;
+import io.freshpipe.core.controller.PeerGate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

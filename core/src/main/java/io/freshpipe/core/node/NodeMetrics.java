@@ -1,13 +1,13 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.control.NodeReport;
-import io.freshpipe.core.freshness.SourceWatermarks;
-import io.freshpipe.core.partition.HotKeyTracker;
-import io.freshpipe.core.partition.IngestStatistics;
-import io.freshpipe.core.partition.StoreStatus;
-import io.freshpipe.core.raft.TransferReason;
-import io.freshpipe.core.rowstore.RowStoreManager;
-import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.base.freshness.SourceWatermarks;
+import io.freshpipe.core.base.runtime.WorkClass;
+import io.freshpipe.core.consensus.raft.TransferReason;
+import io.freshpipe.core.log.archive.StoreStatus;
+import io.freshpipe.core.log.write.HotKeyTracker;
+import io.freshpipe.core.log.write.IngestStatistics;
+import io.freshpipe.core.metadata.report.NodeReport;
+import io.freshpipe.core.storage.rowstore.RowStoreManager;
 import io.freshpipe.protocol.message.Response;
 import java.util.List;
 import java.util.Map;

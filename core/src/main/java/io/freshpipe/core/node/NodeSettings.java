@@ -1,8 +1,8 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.admission.AdmissionPolicy;
-import io.freshpipe.core.control.NodeInfo;
-import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.base.admission.AdmissionPolicy;
+import io.freshpipe.core.log.state.LogTuning;
+import io.freshpipe.core.metadata.cluster.NodeInfo;
 import java.util.List;
 
 /**

@@ -1,15 +1,15 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.admission.AdmissionController;
-import io.freshpipe.core.admission.WatermarkAggregator;
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.indexnode.FeedService;
-import io.freshpipe.core.indexnode.IndexService;
+import io.freshpipe.core.base.admission.AdmissionController;
+import io.freshpipe.core.base.admission.WatermarkAggregator;
+import io.freshpipe.core.consensus.raft.Heartbeats;
+import io.freshpipe.core.consensus.raft.RaftGroup;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
 import io.freshpipe.core.node.LoopScheduler.Priority;
-import io.freshpipe.core.raft.Heartbeats;
-import io.freshpipe.core.raft.RaftGroup;
-import io.freshpipe.core.scan.ScanService;
-import io.freshpipe.core.view.ViewManager;
+import io.freshpipe.core.serving.indexnode.FeedService;
+import io.freshpipe.core.serving.indexnode.IndexService;
+import io.freshpipe.core.serving.scan.ScanService;
+import io.freshpipe.core.serving.view.ViewManager;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.function.LongConsumer;
 

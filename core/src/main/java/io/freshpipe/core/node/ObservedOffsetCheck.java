@@ -1,12 +1,12 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.objects.LogTail;
-import io.freshpipe.core.objects.ObjectKey;
-import io.freshpipe.core.restore.RecordedStart;
-import io.freshpipe.core.runtime.ObjectStorage;
-import io.freshpipe.core.runtime.ObjectStore;
-import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.base.runtime.ObjectStorage;
+import io.freshpipe.core.base.runtime.ObjectStore;
+import io.freshpipe.core.base.runtime.WorkClass;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
+import io.freshpipe.core.metadata.restore.RecordedStart;
+import io.freshpipe.core.storage.objects.LogTail;
+import io.freshpipe.core.storage.objects.ObjectKey;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;

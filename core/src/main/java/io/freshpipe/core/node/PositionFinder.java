@@ -1,8 +1,8 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.freshness.FreshnessBudget;
-import io.freshpipe.core.freshness.Watermark;
-import io.freshpipe.core.partition.PartitionLog;
+import io.freshpipe.core.base.freshness.FreshnessBudget;
+import io.freshpipe.core.base.freshness.Watermark;
+import io.freshpipe.core.log.partition.PartitionLog;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.ReadEvent;

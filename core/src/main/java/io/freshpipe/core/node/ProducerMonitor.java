@@ -1,7 +1,7 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.control.BlockedProducer;
-import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.base.runtime.NodeClock;
+import io.freshpipe.core.metadata.report.BlockedProducer;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;

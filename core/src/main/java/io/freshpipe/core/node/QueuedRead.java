@@ -1,7 +1,7 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.freshness.Watermark;
-import io.freshpipe.core.serving.ErasedKeyRows;
+import io.freshpipe.core.base.freshness.Watermark;
+import io.freshpipe.core.serving.index.ErasedKeyRows;
 import io.freshpipe.protocol.message.Request.Read;
 import io.freshpipe.protocol.message.Response;
 import java.util.List;

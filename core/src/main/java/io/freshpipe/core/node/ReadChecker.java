@@ -2,16 +2,16 @@ package io.freshpipe.core.node;
 
 import static io.freshpipe.core.node.ReadOutcome.WAIT;
 
-import io.freshpipe.core.freshness.FreshnessBudget;
-import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.base.freshness.FreshnessBudget;
+import io.freshpipe.core.base.freshness.Watermark;
 import io.freshpipe.core.node.ReadOutcome.Refusal;
 import io.freshpipe.core.node.ReadOutcome.Rows;
-import io.freshpipe.core.rowstore.RowStore;
-import io.freshpipe.core.serving.ErasedKeyRows;
-import io.freshpipe.core.serving.ErasedRowSource;
-import io.freshpipe.core.serving.EventArguments;
-import io.freshpipe.core.serving.ReadPlan;
-import io.freshpipe.core.serving.ReadSource;
+import io.freshpipe.core.serving.index.ErasedKeyRows;
+import io.freshpipe.core.serving.index.ErasedRowSource;
+import io.freshpipe.core.serving.index.EventArguments;
+import io.freshpipe.core.serving.index.ReadPlan;
+import io.freshpipe.core.serving.index.ReadSource;
+import io.freshpipe.core.storage.rowstore.RowStore;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewState;

@@ -1,6 +1,6 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.control.ReadCounts;
+import io.freshpipe.core.metadata.report.ReadCounts;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

@@ -2,15 +2,15 @@ package io.freshpipe.core.node;
 
 import static io.freshpipe.core.node.ReadOutcome.WAIT;
 
-import io.freshpipe.core.expression.RowKeys;
-import io.freshpipe.core.freshness.SourceWatermarks;
-import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.base.freshness.SourceWatermarks;
+import io.freshpipe.core.base.freshness.Watermark;
+import io.freshpipe.core.compute.expression.RowKeys;
 import io.freshpipe.core.node.ReadOutcome.Answer;
 import io.freshpipe.core.node.ReadOutcome.Refusal;
 import io.freshpipe.core.node.ReadOutcome.Rows;
-import io.freshpipe.core.rowstore.RowStore;
-import io.freshpipe.core.serving.ReadPlan;
-import io.freshpipe.core.serving.ReadSource;
+import io.freshpipe.core.serving.index.ReadPlan;
+import io.freshpipe.core.serving.index.ReadSource;
+import io.freshpipe.core.storage.rowstore.RowStore;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewDefinition;

@@ -1,8 +1,8 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.freshness.Watermark;
-import io.freshpipe.core.rowstore.RowStore;
-import io.freshpipe.core.serving.ReadPlan;
+import io.freshpipe.core.base.freshness.Watermark;
+import io.freshpipe.core.serving.index.ReadPlan;
+import io.freshpipe.core.storage.rowstore.RowStore;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.ReadArguments;
 import io.freshpipe.protocol.message.Response;

@@ -1,13 +1,13 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.freshness.FreshnessBudget;
-import io.freshpipe.core.freshness.Watermark;
-import io.freshpipe.core.rowstore.RowStore;
-import io.freshpipe.core.runtime.DecisionMetrics.Wait;
-import io.freshpipe.core.serving.ErasedRowSource;
-import io.freshpipe.core.serving.ReadHandler;
-import io.freshpipe.core.serving.ReadPlan;
-import io.freshpipe.core.serving.ReadSource;
+import io.freshpipe.core.base.freshness.FreshnessBudget;
+import io.freshpipe.core.base.freshness.Watermark;
+import io.freshpipe.core.base.runtime.DecisionMetrics.Wait;
+import io.freshpipe.core.serving.index.ErasedRowSource;
+import io.freshpipe.core.serving.index.ReadHandler;
+import io.freshpipe.core.serving.index.ReadPlan;
+import io.freshpipe.core.serving.index.ReadSource;
+import io.freshpipe.core.storage.rowstore.RowStore;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.ReadEvent;
 import io.freshpipe.protocol.message.Request.Read;

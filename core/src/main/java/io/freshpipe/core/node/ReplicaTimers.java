@@ -1,6 +1,6 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.consensus.raft.RaftGroup;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;

@@ -1,8 +1,8 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.control.ControlPlane;
-import io.freshpipe.core.control.RoutingUpdates;
+import io.freshpipe.core.controller.ControlPlane;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
+import io.freshpipe.core.metadata.cluster.RoutingUpdates;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request.GetRouting;
 import io.freshpipe.protocol.message.Response;

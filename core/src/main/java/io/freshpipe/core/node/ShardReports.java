@@ -1,12 +1,12 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.control.NodeActivity;
-import io.freshpipe.core.control.NodeHealth;
-import io.freshpipe.core.control.NodeReport;
-import io.freshpipe.core.control.PurgeReport;
-import io.freshpipe.core.partition.HotKeyTracker;
-import io.freshpipe.core.partition.IngestStatistics;
-import io.freshpipe.core.rowstore.RowStoreManager;
+import io.freshpipe.core.log.write.HotKeyTracker;
+import io.freshpipe.core.log.write.IngestStatistics;
+import io.freshpipe.core.metadata.report.NodeActivity;
+import io.freshpipe.core.metadata.report.NodeHealth;
+import io.freshpipe.core.metadata.report.NodeReport;
+import io.freshpipe.core.metadata.report.PurgeReport;
+import io.freshpipe.core.storage.rowstore.RowStoreManager;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.runtime.ShardId;
+import io.freshpipe.core.base.runtime.ShardId;
 import io.freshpipe.protocol.message.Request;
 import java.util.ArrayList;
 import java.util.List;

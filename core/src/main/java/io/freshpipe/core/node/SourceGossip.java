@@ -1,13 +1,13 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.control.NodeEntry;
-import io.freshpipe.core.control.NodeState;
-import io.freshpipe.core.freshness.SourceClaim;
-import io.freshpipe.core.freshness.SourceInstant;
-import io.freshpipe.core.freshness.SourceWatermarks;
-import io.freshpipe.core.raft.FrameStamp;
-import io.freshpipe.core.transport.PeerChannel;
+import io.freshpipe.core.base.freshness.SourceClaim;
+import io.freshpipe.core.base.freshness.SourceInstant;
+import io.freshpipe.core.base.freshness.SourceWatermarks;
+import io.freshpipe.core.consensus.raft.FrameStamp;
+import io.freshpipe.core.consensus.transport.PeerChannel;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
+import io.freshpipe.core.metadata.cluster.NodeEntry;
+import io.freshpipe.core.metadata.cluster.NodeState;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ClockHistory;
 import io.freshpipe.protocol.ClockSum;

@@ -1,9 +1,9 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.freshness.SourceClaim;
-import io.freshpipe.core.freshness.SourceInstant;
-import io.freshpipe.core.freshness.SourceWatermarks;
-import io.freshpipe.core.freshness.SourceWatermarks.SourceId;
+import io.freshpipe.core.base.freshness.SourceClaim;
+import io.freshpipe.core.base.freshness.SourceInstant;
+import io.freshpipe.core.base.freshness.SourceWatermarks;
+import io.freshpipe.core.base.freshness.SourceWatermarks.SourceId;
 import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.PartitionedWatermark;

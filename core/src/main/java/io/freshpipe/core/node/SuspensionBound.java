@@ -1,11 +1,11 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.control.MachineNames;
-import io.freshpipe.core.control.NodeEntry;
-import io.freshpipe.core.control.NodeRole;
-import io.freshpipe.core.freshness.SourceInstant;
-import io.freshpipe.core.transport.PeerNetwork;
+import io.freshpipe.core.base.freshness.SourceInstant;
+import io.freshpipe.core.consensus.transport.PeerNetwork;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
+import io.freshpipe.core.metadata.cluster.MachineNames;
+import io.freshpipe.core.metadata.cluster.NodeEntry;
+import io.freshpipe.core.metadata.cluster.NodeRole;
 import io.freshpipe.protocol.ClockHistory;
 import io.freshpipe.protocol.ClockSum;
 import io.freshpipe.protocol.message.ClockBaselines;

@@ -1,9 +1,9 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.control.NodeReport;
-import io.freshpipe.core.control.NodeReport.ViewPartition;
-import io.freshpipe.core.control.ReplayQueue;
-import io.freshpipe.core.serving.AnswerComposers;
+import io.freshpipe.core.metadata.cluster.ReplayQueue;
+import io.freshpipe.core.metadata.report.NodeReport;
+import io.freshpipe.core.metadata.report.NodeReport.ViewPartition;
+import io.freshpipe.core.serving.index.AnswerComposers;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.raft.Membership;
-import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.consensus.raft.Membership;
+import io.freshpipe.core.consensus.raft.RaftGroup;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

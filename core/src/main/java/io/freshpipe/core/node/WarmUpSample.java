@@ -1,7 +1,7 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.rowstore.KeySampler.ViewKey;
-import io.freshpipe.core.rowstore.RowStoreManager;
+import io.freshpipe.core.storage.rowstore.KeySampler.ViewKey;
+import io.freshpipe.core.storage.rowstore.RowStoreManager;
 import java.util.List;
 
 /**

@@ -2,8 +2,8 @@ package io.freshpipe.core.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.base.runtime.NodeClock;
 import io.freshpipe.core.node.LoopScheduler.Priority;
-import io.freshpipe.core.runtime.NodeClock;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,16 +1,16 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.freshness.Watermark;
-import io.freshpipe.core.indexnode.FeedMessage;
-import io.freshpipe.core.indexnode.IndexCopy;
-import io.freshpipe.core.partition.ResourceLimits;
-import io.freshpipe.core.raft.FrameStamp;
-import io.freshpipe.core.raft.LeaderEligibility;
-import io.freshpipe.core.raft.RaftGroup;
-import io.freshpipe.core.rowstore.RowMemory;
-import io.freshpipe.core.rowstore.RowStoreManager;
-import io.freshpipe.core.runtime.ShardId;
-import io.freshpipe.core.split.PartitionSplit;
+import io.freshpipe.core.base.freshness.Watermark;
+import io.freshpipe.core.base.runtime.ShardId;
+import io.freshpipe.core.base.split.PartitionSplit;
+import io.freshpipe.core.consensus.raft.FrameStamp;
+import io.freshpipe.core.consensus.raft.LeaderEligibility;
+import io.freshpipe.core.consensus.raft.RaftGroup;
+import io.freshpipe.core.log.state.ResourceLimits;
+import io.freshpipe.core.serving.indexnode.FeedMessage;
+import io.freshpipe.core.serving.indexnode.IndexCopy;
+import io.freshpipe.core.storage.rowstore.RowMemory;
+import io.freshpipe.core.storage.rowstore.RowStoreManager;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

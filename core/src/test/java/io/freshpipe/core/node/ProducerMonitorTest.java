@@ -2,8 +2,8 @@ package io.freshpipe.core.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.BlockedProducer;
-import io.freshpipe.core.runtime.ManualClock;
+import io.freshpipe.core.base.runtime.ManualClock;
+import io.freshpipe.core.metadata.report.BlockedProducer;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.Request;

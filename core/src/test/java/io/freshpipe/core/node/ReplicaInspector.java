@@ -1,7 +1,7 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.control.NodeReport;
-import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.base.freshness.Watermark;
+import io.freshpipe.core.metadata.report.NodeReport;
 import java.util.Map;
 
 /** Shows tests a replica's state without running its stages. */

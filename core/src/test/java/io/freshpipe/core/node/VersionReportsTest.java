@@ -2,12 +2,12 @@ package io.freshpipe.core.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.NodeReport;
-import io.freshpipe.core.control.NodeReport.ViewPartition;
-import io.freshpipe.core.pipeline.ApplyOptions;
-import io.freshpipe.core.pipeline.PipelineCompiler;
-import io.freshpipe.core.runtime.ManualTaskExecutor;
-import io.freshpipe.core.serving.AnswerComposers;
+import io.freshpipe.core.base.runtime.ManualTaskExecutor;
+import io.freshpipe.core.compute.pipeline.ApplyOptions;
+import io.freshpipe.core.compute.pipeline.PipelineCompiler;
+import io.freshpipe.core.metadata.report.NodeReport;
+import io.freshpipe.core.metadata.report.NodeReport.ViewPartition;
+import io.freshpipe.core.serving.index.AnswerComposers;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.List;

@@ -4,12 +4,12 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.base.runtime.SlicedTask;
+import io.freshpipe.core.base.runtime.WorkClass;
+import io.freshpipe.core.log.state.LogTuning;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeMetrics;
-import io.freshpipe.core.partition.LogTuning;
-import io.freshpipe.core.runtime.SlicedTask;
-import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.message.Stage;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;

@@ -3,8 +3,8 @@ package io.freshpipe.core.simulation;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
+import io.freshpipe.core.metadata.report.NodeReport;
 import io.freshpipe.core.node.NodeInspector;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;

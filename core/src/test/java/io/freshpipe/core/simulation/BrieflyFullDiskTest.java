@@ -4,9 +4,9 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.ControlPlane;
-import io.freshpipe.core.control.Placement;
-import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.controller.ControlPlane;
+import io.freshpipe.core.log.state.LogTuning;
+import io.freshpipe.core.metadata.cluster.Placement;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

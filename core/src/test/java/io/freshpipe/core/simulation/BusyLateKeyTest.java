@@ -5,7 +5,7 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.WriteResult;
-import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.base.runtime.WorkClass;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.EventEncoder;
-import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;

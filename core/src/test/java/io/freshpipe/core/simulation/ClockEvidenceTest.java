@@ -9,7 +9,7 @@ import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.OnStale;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
-import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.log.state.LogTuning;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

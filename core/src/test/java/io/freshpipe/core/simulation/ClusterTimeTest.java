@@ -3,7 +3,7 @@ package io.freshpipe.core.simulation;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
 import io.freshpipe.core.node.NodeInspector;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.WriteResult;
-import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

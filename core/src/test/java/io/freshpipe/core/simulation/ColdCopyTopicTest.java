@@ -3,11 +3,11 @@ package io.freshpipe.core.simulation;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.AdminResult;
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.control.ControlPlane;
-import io.freshpipe.core.topic.RestoredTopicHold;
+import io.freshpipe.core.controller.ControlPlane;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
+import io.freshpipe.core.metadata.cluster.AdminResult;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
+import io.freshpipe.core.metadata.topic.RestoredTopicHold;
 import io.freshpipe.protocol.catalog.PostBackupChanges;
 import java.io.IOException;
 import java.time.Instant;

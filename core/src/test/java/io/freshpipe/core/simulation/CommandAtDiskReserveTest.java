@@ -2,9 +2,9 @@ package io.freshpipe.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.AdminResult;
-import io.freshpipe.core.runtime.MemoryFileStore;
+import io.freshpipe.core.base.runtime.MemoryFileStore;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
+import io.freshpipe.core.metadata.cluster.AdminResult;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 

@@ -4,9 +4,9 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.admission.BackgroundScheduler;
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.base.admission.BackgroundScheduler;
+import io.freshpipe.core.base.runtime.WorkClass;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;

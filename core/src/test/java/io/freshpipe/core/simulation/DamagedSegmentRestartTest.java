@@ -5,7 +5,7 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.Session;
-import io.freshpipe.core.runtime.MemoryFileStore;
+import io.freshpipe.core.base.runtime.MemoryFileStore;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

@@ -4,10 +4,10 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.consensus.raft.RaftGroup;
+import io.freshpipe.core.log.partition.MemoryFaults;
+import io.freshpipe.core.log.state.ResourceLimits;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.partition.MemoryFaults;
-import io.freshpipe.core.partition.ResourceLimits;
-import io.freshpipe.core.raft.RaftGroup;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeoutException;

@@ -2,9 +2,9 @@ package io.freshpipe.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.backup.BackupRepository;
-import io.freshpipe.core.backup.UploadHistory;
-import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.base.runtime.ObjectStorage;
+import io.freshpipe.core.operations.backup.BackupRepository;
+import io.freshpipe.core.operations.backup.UploadHistory;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import java.io.IOException;
 import java.time.Duration;

@@ -2,9 +2,9 @@ package io.freshpipe.core.simulation;
 
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
-import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.consensus.raft.RaftGroup;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.raft.RaftGroup;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;

@@ -3,7 +3,7 @@ package io.freshpipe.core.simulation;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -3,9 +3,9 @@ package io.freshpipe.core.simulation;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.base.runtime.WorkClass;
+import io.freshpipe.core.consensus.raft.RaftGroup;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.raft.RaftGroup;
-import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.util.ArrayList;

@@ -6,12 +6,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.backup.StoredInvalidRecords;
-import io.freshpipe.core.objects.ClusterKey;
-import io.freshpipe.core.rejected.RejectedCommand;
-import io.freshpipe.core.rejected.RejectedResult;
-import io.freshpipe.core.rejected.RejectedStore;
-import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.base.runtime.ObjectStore;
+import io.freshpipe.core.operations.backup.StoredInvalidRecords;
+import io.freshpipe.core.operations.rejected.RejectedCommand;
+import io.freshpipe.core.operations.rejected.RejectedResult;
+import io.freshpipe.core.operations.rejected.RejectedStore;
+import io.freshpipe.core.storage.objects.ClusterKey;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.rejected.RejectedFormat;
 import io.freshpipe.protocol.rejected.RejectedRecord;

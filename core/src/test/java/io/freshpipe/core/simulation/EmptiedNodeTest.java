@@ -5,10 +5,10 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.base.runtime.WorkClass;
+import io.freshpipe.core.consensus.raft.RaftGroup;
+import io.freshpipe.core.log.state.LogTuning;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.partition.LogTuning;
-import io.freshpipe.core.raft.RaftGroup;
-import io.freshpipe.core.runtime.WorkClass;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeoutException;

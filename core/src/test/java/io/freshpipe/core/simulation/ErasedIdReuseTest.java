@@ -9,7 +9,7 @@ import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
-import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
 import io.freshpipe.protocol.catalog.Erasures;
 import java.util.ArrayList;
 import java.util.List;

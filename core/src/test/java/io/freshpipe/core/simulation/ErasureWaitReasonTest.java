@@ -2,8 +2,8 @@ package io.freshpipe.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.runtime.MemoryObjectStore;
-import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.base.runtime.MemoryObjectStore;
+import io.freshpipe.core.base.runtime.ObjectStorage;
 import io.freshpipe.protocol.catalog.ErasureProgress;
 import java.util.ArrayList;
 import java.util.List;

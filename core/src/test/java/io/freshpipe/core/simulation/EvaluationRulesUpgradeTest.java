@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
-import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.log.state.LogTuning;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.util.List;
 import java.util.Map;

@@ -4,7 +4,7 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.WriteResult;
-import io.freshpipe.core.runtime.MemoryFileStore;
+import io.freshpipe.core.base.runtime.MemoryFileStore;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;

@@ -3,12 +3,12 @@ package io.freshpipe.core.simulation;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
-import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.base.runtime.MemoryFileStore;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.rowstore.RowMemoryBallast;
-import io.freshpipe.core.runtime.MemoryFileStore;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
+import io.freshpipe.core.storage.rowstore.RowMemoryBallast;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Stage;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.runtime.FileStore;
-import io.freshpipe.core.runtime.ForwardingReader;
+import io.freshpipe.core.base.runtime.FileStore;
+import io.freshpipe.core.base.runtime.ForwardingReader;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
+import io.freshpipe.core.base.runtime.WorkClass;
+import io.freshpipe.core.log.state.ResourceLimits;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.partition.ResourceLimits;
-import io.freshpipe.core.runtime.WorkClass;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;

@@ -5,10 +5,10 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.consensus.raft.FrameStamp;
+import io.freshpipe.core.consensus.raft.RaftGroup;
+import io.freshpipe.core.consensus.raft.RaftMessage;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.raft.FrameStamp;
-import io.freshpipe.core.raft.RaftGroup;
-import io.freshpipe.core.raft.RaftMessage;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;

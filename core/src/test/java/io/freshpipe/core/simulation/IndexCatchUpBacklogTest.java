@@ -5,8 +5,8 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.KeyRead;
-import io.freshpipe.core.partition.LogTuning;
-import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.base.runtime.WorkClass;
+import io.freshpipe.core.log.state.LogTuning;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;

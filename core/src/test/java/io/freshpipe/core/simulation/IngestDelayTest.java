@@ -2,7 +2,7 @@ package io.freshpipe.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.partition.IngestStatistics;
+import io.freshpipe.core.log.write.IngestStatistics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.history.SegmentInspector;
-import io.freshpipe.core.objects.LogTail;
-import io.freshpipe.core.objects.ObjectKey;
-import io.freshpipe.core.runtime.FileStore;
-import io.freshpipe.core.runtime.MemoryFileStore;
-import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.base.runtime.FileStore;
+import io.freshpipe.core.base.runtime.MemoryFileStore;
+import io.freshpipe.core.base.runtime.ObjectStore;
+import io.freshpipe.core.storage.history.SegmentInspector;
+import io.freshpipe.core.storage.objects.LogTail;
+import io.freshpipe.core.storage.objects.ObjectKey;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

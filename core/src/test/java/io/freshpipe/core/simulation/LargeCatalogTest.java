@@ -3,12 +3,12 @@ package io.freshpipe.core.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.AdminResult;
-import io.freshpipe.core.control.ReplayQueue;
-import io.freshpipe.core.feature.ProgramCompiler;
-import io.freshpipe.core.pipeline.GroupCombiner;
-import io.freshpipe.core.pipeline.PipelineCompiler;
+import io.freshpipe.core.compute.feature.ProgramCompiler;
+import io.freshpipe.core.compute.pipeline.GroupCombiner;
+import io.freshpipe.core.compute.pipeline.PipelineCompiler;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
+import io.freshpipe.core.metadata.cluster.AdminResult;
+import io.freshpipe.core.metadata.cluster.ReplayQueue;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;

@@ -8,7 +8,7 @@ import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteResult;
-import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.log.state.LogTuning;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;

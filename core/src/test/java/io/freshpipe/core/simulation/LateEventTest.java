@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
-import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.base.runtime.WorkClass;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;

@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadStatus;
+import io.freshpipe.core.consensus.raft.CommitReport;
+import io.freshpipe.core.consensus.raft.Membership;
+import io.freshpipe.core.consensus.raft.RaftGroup;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.raft.CommitReport;
-import io.freshpipe.core.raft.Membership;
-import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
-import io.freshpipe.core.history.LookupSize;
+import io.freshpipe.core.base.runtime.TaskExecutor;
+import io.freshpipe.core.base.runtime.WorkClass;
+import io.freshpipe.core.consensus.raft.RaftGroup;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.raft.RaftGroup;
-import io.freshpipe.core.runtime.TaskExecutor;
-import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.storage.history.LookupSize;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -3,9 +3,9 @@ package io.freshpipe.core.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.WriteResult;
-import io.freshpipe.core.backup.RestorePoint;
-import io.freshpipe.core.runtime.MemoryObjectStore;
-import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.base.runtime.MemoryObjectStore;
+import io.freshpipe.core.base.runtime.ObjectStorage;
+import io.freshpipe.core.operations.backup.RestorePoint;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.freshpipe.core.simulation;
 
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
-import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import java.util.List;

@@ -2,10 +2,10 @@ package io.freshpipe.core.simulation;
 
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
-import io.freshpipe.core.backup.BackupRepository;
-import io.freshpipe.core.backup.RestorePoint;
-import io.freshpipe.core.runtime.MemoryFileStore;
-import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.base.runtime.MemoryFileStore;
+import io.freshpipe.core.base.runtime.WorkClass;
+import io.freshpipe.core.operations.backup.BackupRepository;
+import io.freshpipe.core.operations.backup.RestorePoint;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;

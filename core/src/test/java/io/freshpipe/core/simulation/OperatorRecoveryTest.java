@@ -5,11 +5,11 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.NodeState;
+import io.freshpipe.core.consensus.raft.RaftGroup;
+import io.freshpipe.core.log.state.LogTuning;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
+import io.freshpipe.core.metadata.cluster.NodeState;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.partition.LogTuning;
-import io.freshpipe.core.raft.RaftGroup;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

@@ -3,9 +3,9 @@ package io.freshpipe.core.simulation;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.AdminResult;
-import io.freshpipe.core.runtime.FeatureLevels;
+import io.freshpipe.core.base.runtime.FeatureLevels;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
+import io.freshpipe.core.metadata.cluster.AdminResult;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -7,7 +7,7 @@ import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteResult;
-import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.util.List;
 import java.util.Map;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.WriteResult;
-import io.freshpipe.core.rekey.RekeyWorker;
+import io.freshpipe.core.operations.rekey.RekeyWorker;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

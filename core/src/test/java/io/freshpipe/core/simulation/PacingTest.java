@@ -10,7 +10,7 @@ import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
-import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.base.runtime.WorkClass;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.Session;
-import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;

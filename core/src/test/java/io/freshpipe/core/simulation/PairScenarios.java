@@ -1,7 +1,7 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
 import io.freshpipe.core.simulation.ScenarioContext.Roles;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -5,8 +5,8 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.KeyRead;
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.log.state.LogTuning;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

@@ -3,11 +3,11 @@ package io.freshpipe.core.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.AdminResult;
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.control.ControlPlane;
-import io.freshpipe.core.control.NodeState;
+import io.freshpipe.core.controller.ControlPlane;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
+import io.freshpipe.core.metadata.cluster.AdminResult;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
+import io.freshpipe.core.metadata.cluster.NodeState;
 import io.freshpipe.protocol.message.MetadataVersions;
 import java.io.IOException;
 import java.time.Instant;

@@ -4,9 +4,9 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.UnmigratedMetadata;
-import io.freshpipe.core.migration.CatalogMigration;
-import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.controller.UnmigratedMetadata;
+import io.freshpipe.core.log.state.LogTuning;
+import io.freshpipe.core.storage.migration.CatalogMigration;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.io.IOException;

@@ -2,9 +2,9 @@ package io.freshpipe.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.AdminResult;
-import io.freshpipe.core.control.NodeState;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
+import io.freshpipe.core.metadata.cluster.AdminResult;
+import io.freshpipe.core.metadata.cluster.NodeState;
 import io.freshpipe.core.node.NodeInspector;
 import java.util.Objects;
 import org.junit.jupiter.api.AutoClose;

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.WriteOptions;
-import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.consensus.raft.RaftGroup;
+import io.freshpipe.core.log.state.LogTuning;
+import io.freshpipe.core.metadata.report.NodeReport;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.node.ReplicaInspector;
-import io.freshpipe.core.partition.LogTuning;
-import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;

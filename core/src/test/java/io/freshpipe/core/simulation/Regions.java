@@ -2,7 +2,7 @@ package io.freshpipe.core.simulation;
 
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 
-import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import java.util.ArrayList;
 import java.util.Collections;

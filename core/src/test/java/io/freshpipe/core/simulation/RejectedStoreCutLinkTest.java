@@ -2,9 +2,9 @@ package io.freshpipe.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.ClusterStatus;
-import io.freshpipe.core.rejected.RejectedCommand;
-import io.freshpipe.core.rejected.RejectedResult;
+import io.freshpipe.core.metadata.report.ClusterStatus;
+import io.freshpipe.core.operations.rejected.RejectedCommand;
+import io.freshpipe.core.operations.rejected.RejectedResult;
 import io.freshpipe.protocol.rejected.RejectedRecord;
 import java.util.ArrayList;
 import java.util.List;

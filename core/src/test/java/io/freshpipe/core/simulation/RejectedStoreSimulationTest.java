@@ -2,10 +2,10 @@ package io.freshpipe.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.rejected.RejectedCommand;
-import io.freshpipe.core.rejected.RejectedResult;
-import io.freshpipe.core.rejected.RejectedStore;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
+import io.freshpipe.core.operations.rejected.RejectedCommand;
+import io.freshpipe.core.operations.rejected.RejectedResult;
+import io.freshpipe.core.operations.rejected.RejectedStore;
 import io.freshpipe.protocol.rejected.RejectedRecord;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.freshpipe.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.rekey.RekeyWorker;
-import io.freshpipe.core.runtime.FeatureLevels;
+import io.freshpipe.core.base.runtime.FeatureLevels;
+import io.freshpipe.core.operations.rekey.RekeyWorker;
 import io.freshpipe.protocol.catalog.RekeyProgress;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewEntry;

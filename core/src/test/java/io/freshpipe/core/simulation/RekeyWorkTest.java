@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.WriteResult;
-import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

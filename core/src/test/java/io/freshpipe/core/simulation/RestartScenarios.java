@@ -2,8 +2,8 @@ package io.freshpipe.core.simulation;
 
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.runtime.MemoryFileStore;
+import io.freshpipe.core.base.runtime.MemoryFileStore;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
 import io.freshpipe.core.simulation.ScenarioContext.Roles;
 import java.util.List;
 import java.util.function.Consumer;

@@ -3,12 +3,12 @@ package io.freshpipe.core.simulation;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.control.NodeState;
+import io.freshpipe.core.consensus.raft.RaftGroup;
+import io.freshpipe.core.log.state.LogTuning;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
+import io.freshpipe.core.metadata.cluster.NodeState;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.partition.LogTuning;
-import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.freshpipe.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.runtime.HeapShare;
+import io.freshpipe.core.base.runtime.HeapShare;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.ScanQuery;

@@ -3,9 +3,9 @@ package io.freshpipe.core.simulation;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
-import io.freshpipe.core.partition.LogTuning;
-import io.freshpipe.core.runtime.MemoryObjectStore;
-import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.base.runtime.MemoryObjectStore;
+import io.freshpipe.core.base.runtime.ObjectStorage;
+import io.freshpipe.core.log.state.LogTuning;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Consumer;

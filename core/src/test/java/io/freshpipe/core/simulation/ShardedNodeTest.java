@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.base.runtime.ShardId;
+import io.freshpipe.core.log.state.LogTuning;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.partition.LogTuning;
-import io.freshpipe.core.runtime.ShardId;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.util.ArrayList;

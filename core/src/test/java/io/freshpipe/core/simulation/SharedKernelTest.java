@@ -4,7 +4,7 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.ClockVoters;
+import io.freshpipe.core.metadata.cluster.ClockVoters;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.AutoClose;

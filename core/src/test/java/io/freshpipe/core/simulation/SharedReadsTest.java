@@ -10,7 +10,7 @@ import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
-import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.ReadArguments;
 import io.freshpipe.protocol.message.Request;

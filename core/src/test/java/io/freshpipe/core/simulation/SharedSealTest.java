@@ -5,11 +5,11 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.KeyRead;
+import io.freshpipe.core.base.runtime.FeatureLevels;
+import io.freshpipe.core.base.runtime.FileStore;
+import io.freshpipe.core.base.runtime.WorkClass;
+import io.freshpipe.core.log.state.LogTuning;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.partition.LogTuning;
-import io.freshpipe.core.runtime.FeatureLevels;
-import io.freshpipe.core.runtime.FileStore;
-import io.freshpipe.core.runtime.WorkClass;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;

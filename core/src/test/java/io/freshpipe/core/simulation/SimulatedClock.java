@@ -1,6 +1,6 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.base.runtime.NodeClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;

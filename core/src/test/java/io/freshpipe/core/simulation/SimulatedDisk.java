@@ -1,8 +1,8 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.runtime.FileStore;
-import io.freshpipe.core.runtime.MemoryFileStore;
-import io.freshpipe.core.runtime.WalDevice;
+import io.freshpipe.core.base.runtime.FileStore;
+import io.freshpipe.core.base.runtime.MemoryFileStore;
+import io.freshpipe.core.base.runtime.WalDevice;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;

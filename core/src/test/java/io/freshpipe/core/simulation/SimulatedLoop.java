@@ -1,7 +1,7 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.core.base.runtime.ShardId;
 import io.freshpipe.core.node.Shard;
-import io.freshpipe.core.runtime.ShardId;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 

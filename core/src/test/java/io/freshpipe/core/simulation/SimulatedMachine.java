@@ -1,6 +1,6 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.base.runtime.FileStore;
 import java.util.Set;
 
 /** A node's disk and wall clock, and the process that runs on them, if any. */

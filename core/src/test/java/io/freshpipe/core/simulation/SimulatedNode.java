@@ -1,12 +1,12 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.core.base.runtime.NodeRuntime;
+import io.freshpipe.core.base.runtime.ShardId;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.core.node.NodeSettings;
-import io.freshpipe.core.runtime.NodeRuntime;
-import io.freshpipe.core.runtime.ShardId;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.io.IOException;

@@ -1,16 +1,16 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.core.base.runtime.FileStore;
+import io.freshpipe.core.base.runtime.ForwardingReader;
+import io.freshpipe.core.base.runtime.NodeRuntime;
+import io.freshpipe.core.base.runtime.PeerTransport;
+import io.freshpipe.core.base.runtime.RemoteFiles;
+import io.freshpipe.core.base.runtime.ShardId;
+import io.freshpipe.core.base.runtime.WalDevice;
+import io.freshpipe.core.base.runtime.WorkClass;
+import io.freshpipe.core.consensus.transport.NextReleaseFrames;
+import io.freshpipe.core.consensus.transport.PeerNetwork;
 import io.freshpipe.core.node.Node;
-import io.freshpipe.core.runtime.FileStore;
-import io.freshpipe.core.runtime.ForwardingReader;
-import io.freshpipe.core.runtime.NodeRuntime;
-import io.freshpipe.core.runtime.PeerTransport;
-import io.freshpipe.core.runtime.RemoteFiles;
-import io.freshpipe.core.runtime.ShardId;
-import io.freshpipe.core.runtime.WalDevice;
-import io.freshpipe.core.runtime.WorkClass;
-import io.freshpipe.core.transport.NextReleaseFrames;
-import io.freshpipe.core.transport.PeerNetwork;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;

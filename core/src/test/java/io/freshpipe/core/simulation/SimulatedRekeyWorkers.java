@@ -1,6 +1,6 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.rekey.RekeyWorker;
+import io.freshpipe.core.operations.rekey.RekeyWorker;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

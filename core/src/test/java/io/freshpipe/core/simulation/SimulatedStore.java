@@ -2,10 +2,10 @@ package io.freshpipe.core.simulation;
 
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
-import io.freshpipe.core.objects.StoredObject;
-import io.freshpipe.core.runtime.FileStore;
-import io.freshpipe.core.runtime.MemoryObjectStore;
-import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.base.runtime.FileStore;
+import io.freshpipe.core.base.runtime.MemoryObjectStore;
+import io.freshpipe.core.base.runtime.ObjectStore;
+import io.freshpipe.core.storage.objects.StoredObject;
 import io.freshpipe.protocol.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -5,8 +5,8 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.consensus.raft.RaftGroup;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.raft.RaftGroup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

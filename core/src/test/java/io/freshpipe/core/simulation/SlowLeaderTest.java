@@ -4,12 +4,12 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.base.runtime.WorkClass;
+import io.freshpipe.core.consensus.raft.RaftGroup;
+import io.freshpipe.core.consensus.raft.TransferReason;
+import io.freshpipe.core.log.state.LogTuning;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.partition.LogTuning;
-import io.freshpipe.core.raft.RaftGroup;
-import io.freshpipe.core.raft.TransferReason;
-import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.message.Stage;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -2,14 +2,14 @@ package io.freshpipe.core.simulation;
 
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 
-import io.freshpipe.core.backup.BackupRepository;
-import io.freshpipe.core.backup.BackupWriter;
-import io.freshpipe.core.backup.RequestRunner;
-import io.freshpipe.core.objects.ObjectKey;
-import io.freshpipe.core.rejected.RejectedStore;
-import io.freshpipe.core.runtime.FileStore;
-import io.freshpipe.core.runtime.ObjectStore;
-import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.core.base.runtime.FileStore;
+import io.freshpipe.core.base.runtime.ObjectStore;
+import io.freshpipe.core.metadata.topic.TopicState;
+import io.freshpipe.core.operations.backup.BackupRepository;
+import io.freshpipe.core.operations.backup.BackupWriter;
+import io.freshpipe.core.operations.backup.RequestRunner;
+import io.freshpipe.core.operations.rejected.RejectedStore;
+import io.freshpipe.core.storage.objects.ObjectKey;
 import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -2,9 +2,9 @@ package io.freshpipe.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.runtime.MemoryObjectStore;
-import io.freshpipe.core.runtime.ObjectStorage;
-import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.base.runtime.MemoryObjectStore;
+import io.freshpipe.core.base.runtime.ObjectStorage;
+import io.freshpipe.core.base.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.ErasureProgress;
 import java.util.List;
 import java.util.stream.Stream;

@@ -4,12 +4,12 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.Session;
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.base.split.PartitionSplit;
+import io.freshpipe.core.base.split.PartitionSplit.Phase;
+import io.freshpipe.core.consensus.raft.RaftGroup;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
+import io.freshpipe.core.metadata.report.NodeReport;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.raft.RaftGroup;
-import io.freshpipe.core.split.PartitionSplit;
-import io.freshpipe.core.split.PartitionSplit.Phase;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AutoClose;

@@ -3,11 +3,11 @@ package io.freshpipe.core.simulation;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
-import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.base.split.PartitionSplit;
+import io.freshpipe.core.base.split.PartitionSplit.Phase;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.split.PartitionSplit;
-import io.freshpipe.core.split.PartitionSplit.Phase;
 import io.freshpipe.protocol.message.Stage;
 import java.util.ArrayList;
 import java.util.Collections;

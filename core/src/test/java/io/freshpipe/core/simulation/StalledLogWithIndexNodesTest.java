@@ -4,8 +4,8 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.log.state.LogTuning;
 import io.freshpipe.core.node.Fault;
-import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.protocol.message.Stage;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

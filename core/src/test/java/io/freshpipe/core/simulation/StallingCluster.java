@@ -6,7 +6,7 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadOptions;
-import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.log.state.LogTuning;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,10 +2,10 @@ package io.freshpipe.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.backup.BackupRepository;
-import io.freshpipe.core.history.StubInspector;
-import io.freshpipe.core.runtime.MemoryObjectStore;
-import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.base.runtime.MemoryObjectStore;
+import io.freshpipe.core.base.runtime.ObjectStorage;
+import io.freshpipe.core.operations.backup.BackupRepository;
+import io.freshpipe.core.storage.history.StubInspector;
 import java.io.IOException;
 import java.util.List;
 import java.util.zip.ZipEntry;

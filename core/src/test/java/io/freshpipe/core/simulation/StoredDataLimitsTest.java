@@ -5,12 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.Session;
-import io.freshpipe.core.backup.BackupRepository;
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.objects.StoredErasures;
-import io.freshpipe.core.runtime.FileStore;
-import io.freshpipe.core.runtime.MemoryObjectStore;
-import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.base.runtime.FileStore;
+import io.freshpipe.core.base.runtime.MemoryObjectStore;
+import io.freshpipe.core.base.runtime.ObjectStorage;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
+import io.freshpipe.core.operations.backup.BackupRepository;
+import io.freshpipe.core.storage.objects.StoredErasures;
 import io.freshpipe.protocol.catalog.Erasure;
 import java.io.IOException;
 import java.util.List;

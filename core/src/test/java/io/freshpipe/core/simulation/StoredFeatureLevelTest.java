@@ -2,7 +2,7 @@ package io.freshpipe.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.runtime.FeatureLevels;
+import io.freshpipe.core.base.runtime.FeatureLevels;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 

@@ -4,10 +4,10 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.consensus.raft.Membership;
+import io.freshpipe.core.consensus.raft.RaftGroup;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.raft.Membership;
-import io.freshpipe.core.raft.RaftGroup;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

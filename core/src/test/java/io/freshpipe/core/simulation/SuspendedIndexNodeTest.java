@@ -4,7 +4,7 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.log.state.LogTuning;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;

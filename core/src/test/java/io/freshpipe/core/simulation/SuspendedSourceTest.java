@@ -10,7 +10,7 @@ import io.freshpipe.client.OnStale;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
-import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.log.state.LogTuning;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.HistoryId;

@@ -1,7 +1,7 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.control.UnmigratedMetadata;
-import io.freshpipe.core.runtime.FeatureLevels;
+import io.freshpipe.core.base.runtime.FeatureLevels;
+import io.freshpipe.core.controller.UnmigratedMetadata;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamSchema.KeyBinding;

@@ -2,13 +2,13 @@ package io.freshpipe.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.control.TopicStoreService;
+import io.freshpipe.core.controller.TopicStoreService;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
+import io.freshpipe.core.metadata.topic.TopicCommand;
+import io.freshpipe.core.metadata.topic.TopicKey;
+import io.freshpipe.core.metadata.topic.TopicPosition;
+import io.freshpipe.core.metadata.topic.TopicState;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.topic.TopicCommand;
-import io.freshpipe.core.topic.TopicKey;
-import io.freshpipe.core.topic.TopicPosition;
-import io.freshpipe.core.topic.TopicState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

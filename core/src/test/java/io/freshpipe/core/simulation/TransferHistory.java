@@ -1,7 +1,7 @@
 package io.freshpipe.core.simulation;
 
 import io.freshpipe.client.Features;
-import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
 import io.freshpipe.protocol.catalog.Erasure;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,9 +2,9 @@ package io.freshpipe.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.runtime.FileStore;
-import io.freshpipe.core.runtime.MemoryObjectStore;
-import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.base.runtime.FileStore;
+import io.freshpipe.core.base.runtime.MemoryObjectStore;
+import io.freshpipe.core.base.runtime.ObjectStorage;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;

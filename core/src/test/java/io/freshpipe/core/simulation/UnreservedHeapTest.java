@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
-import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.base.runtime.HeapBudget;
+import io.freshpipe.core.base.runtime.HeapShare;
+import io.freshpipe.core.log.state.LogTuning;
+import io.freshpipe.core.log.state.ResourceLimits;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.partition.LogTuning;
-import io.freshpipe.core.partition.ResourceLimits;
-import io.freshpipe.core.runtime.HeapBudget;
-import io.freshpipe.core.runtime.HeapShare;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;

@@ -4,9 +4,9 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.base.freshness.Watermark;
+import io.freshpipe.core.consensus.raft.RaftGroup;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import java.util.List;
 import java.util.SplittableRandom;

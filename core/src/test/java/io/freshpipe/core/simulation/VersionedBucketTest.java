@@ -2,8 +2,8 @@ package io.freshpipe.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.runtime.ObjectStorage;
-import io.freshpipe.core.runtime.VersionedObjectStore;
+import io.freshpipe.core.base.runtime.ObjectStorage;
+import io.freshpipe.core.base.runtime.VersionedObjectStore;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;

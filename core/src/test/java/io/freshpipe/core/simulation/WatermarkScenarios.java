@@ -3,9 +3,9 @@ package io.freshpipe.core.simulation;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
-import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.base.freshness.Watermark;
+import io.freshpipe.core.consensus.raft.RaftGroup;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.simulation.ScenarioContext.Roles;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import java.util.List;

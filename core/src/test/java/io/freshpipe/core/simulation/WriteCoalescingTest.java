@@ -7,7 +7,7 @@ import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
-import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
 import io.freshpipe.core.node.NodeInspector;
 import java.time.Duration;
 import java.util.ArrayList;

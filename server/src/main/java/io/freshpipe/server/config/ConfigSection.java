@@ -1,6 +1,6 @@
 package io.freshpipe.server.config;
 
-import io.freshpipe.core.expression.Suggestions;
+import io.freshpipe.core.compute.expression.Suggestions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.freshpipe.server.config;
 
-import io.freshpipe.core.admission.AdmissionPolicy;
+import io.freshpipe.core.base.admission.AdmissionPolicy;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.nio.file.Path;
 import java.time.Duration;

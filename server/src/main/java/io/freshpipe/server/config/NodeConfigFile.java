@@ -1,11 +1,11 @@
 package io.freshpipe.server.config;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.freshpipe.core.admission.AdmissionPolicy;
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.control.ControlPlane;
-import io.freshpipe.core.control.NodeRole;
-import io.freshpipe.core.runtime.ShardId;
+import io.freshpipe.core.base.admission.AdmissionPolicy;
+import io.freshpipe.core.base.runtime.ShardId;
+import io.freshpipe.core.controller.ControlPlane;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
+import io.freshpipe.core.metadata.cluster.NodeRole;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

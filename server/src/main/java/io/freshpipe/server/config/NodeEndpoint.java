@@ -1,7 +1,7 @@
 package io.freshpipe.server.config;
 
-import io.freshpipe.core.control.NodeInfo;
-import io.freshpipe.core.control.NodeRole;
+import io.freshpipe.core.metadata.cluster.NodeInfo;
+import io.freshpipe.core.metadata.cluster.NodeRole;
 import io.freshpipe.protocol.message.NodeAddress;
 
 /**

@@ -1,6 +1,6 @@
 package io.freshpipe.server.config;
 
-import io.freshpipe.core.pipeline.DurationParser;
+import io.freshpipe.core.compute.pipeline.DurationParser;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;

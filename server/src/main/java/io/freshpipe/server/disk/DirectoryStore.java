@@ -1,7 +1,7 @@
 package io.freshpipe.server.disk;
 
-import io.freshpipe.core.runtime.FileStore;
-import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.base.runtime.FileStore;
+import io.freshpipe.core.base.runtime.ObjectStore;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;

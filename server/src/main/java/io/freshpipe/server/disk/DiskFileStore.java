@@ -1,7 +1,7 @@
 package io.freshpipe.server.disk;
 
-import io.freshpipe.core.runtime.FileStore;
-import io.freshpipe.core.runtime.UnreadableFileException;
+import io.freshpipe.core.base.runtime.FileStore;
+import io.freshpipe.core.base.runtime.UnreadableFileException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

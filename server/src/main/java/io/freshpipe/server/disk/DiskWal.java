@@ -1,6 +1,6 @@
 package io.freshpipe.server.disk;
 
-import io.freshpipe.core.runtime.WalDevice;
+import io.freshpipe.core.base.runtime.WalDevice;
 import io.freshpipe.server.process.FatalErrors;
 import io.freshpipe.server.process.StallMonitor;
 import java.io.Closeable;

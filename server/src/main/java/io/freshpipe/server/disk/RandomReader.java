@@ -1,6 +1,6 @@
 package io.freshpipe.server.disk;
 
-import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.base.runtime.FileStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 

@@ -1,6 +1,6 @@
 package io.freshpipe.server.disk;
 
-import io.freshpipe.core.runtime.WalDevice.BatchConsumer;
+import io.freshpipe.core.base.runtime.WalDevice.BatchConsumer;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.server.disk.WalFormat.FileHeader;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.freshpipe.server.gateway;
 
 import io.freshpipe.client.Session;
-import io.freshpipe.core.control.BlockedProducer;
-import io.freshpipe.core.control.ReadCounts;
+import io.freshpipe.core.metadata.report.BlockedProducer;
+import io.freshpipe.core.metadata.report.ReadCounts;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,16 +1,16 @@
 package io.freshpipe.server.gateway;
 
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.AdminResult;
-import io.freshpipe.core.control.ClusterStatus;
-import io.freshpipe.core.control.TopicStoreService;
-import io.freshpipe.core.freshness.SourceWatermarks;
+import io.freshpipe.core.base.freshness.SourceWatermarks;
+import io.freshpipe.core.base.runtime.HeapBudget;
+import io.freshpipe.core.controller.TopicStoreService;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
+import io.freshpipe.core.metadata.cluster.AdminResult;
+import io.freshpipe.core.metadata.report.ClusterStatus;
+import io.freshpipe.core.metadata.topic.TopicCommand;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeMetrics;
-import io.freshpipe.core.rejected.RejectedCommand;
-import io.freshpipe.core.rejected.RejectedResult;
-import io.freshpipe.core.runtime.HeapBudget;
-import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.core.operations.rejected.RejectedCommand;
+import io.freshpipe.core.operations.rejected.RejectedResult;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.server.config.KafkaClusterConfig;
 import java.util.List;

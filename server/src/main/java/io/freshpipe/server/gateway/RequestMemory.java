@@ -1,7 +1,7 @@
 package io.freshpipe.server.gateway;
 
-import io.freshpipe.core.runtime.HeapBudget;
-import io.freshpipe.core.runtime.HeapShare;
+import io.freshpipe.core.base.runtime.HeapBudget;
+import io.freshpipe.core.base.runtime.HeapShare;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,10 +1,10 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.AdminResult;
-import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.compute.pipeline.PipelineFormatter;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
+import io.freshpipe.core.metadata.cluster.AdminResult;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
 import io.freshpipe.core.node.Node;
-import io.freshpipe.core.pipeline.PipelineFormatter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.server.gateway.NodeGateway;
 import io.freshpipe.server.json.Json;

@@ -1,6 +1,6 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.backup.BackupRepository;
+import io.freshpipe.core.operations.backup.BackupRepository;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.server.objects.BackupService;
 import io.netty.handler.codec.http.HttpMethod;

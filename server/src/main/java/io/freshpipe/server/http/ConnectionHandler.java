@@ -1,7 +1,7 @@
 package io.freshpipe.server.http;
 
 import io.freshpipe.client.FreshpipeException;
-import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.base.runtime.HeapBudget;
 import io.freshpipe.server.json.Json;
 import io.freshpipe.server.network.ConnectionLimiter;
 import io.netty.buffer.Unpooled;

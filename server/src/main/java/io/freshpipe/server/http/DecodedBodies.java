@@ -1,7 +1,7 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.runtime.HeapBudget;
-import io.freshpipe.core.runtime.HeapShare;
+import io.freshpipe.core.base.runtime.HeapBudget;
+import io.freshpipe.core.base.runtime.HeapShare;
 import io.freshpipe.server.gateway.RequestMemory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

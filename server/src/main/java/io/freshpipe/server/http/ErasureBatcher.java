@@ -1,9 +1,9 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.AdminResult;
-import io.freshpipe.core.control.ErasureCommand;
-import io.freshpipe.core.runtime.FeatureLevels;
+import io.freshpipe.core.base.runtime.FeatureLevels;
+import io.freshpipe.core.controller.ErasureCommand;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
+import io.freshpipe.core.metadata.cluster.AdminResult;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.server.gateway.NodeGateway;
 import io.netty.handler.codec.http.HttpResponseStatus;

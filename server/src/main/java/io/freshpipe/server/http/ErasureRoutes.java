@@ -1,9 +1,9 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.control.AdminResult;
-import io.freshpipe.core.control.ErasureRepeater;
-import io.freshpipe.core.erasure.SharedKeyFields;
-import io.freshpipe.core.objects.AcceptedLosses;
+import io.freshpipe.core.base.erasure.SharedKeyFields;
+import io.freshpipe.core.controller.ErasureRepeater;
+import io.freshpipe.core.metadata.cluster.AdminResult;
+import io.freshpipe.core.storage.objects.AcceptedLosses;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.ErasureProgress;

@@ -1,6 +1,6 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.runtime.HeapShare;
+import io.freshpipe.core.base.runtime.HeapShare;
 import io.freshpipe.server.network.ConnectionLimiter;
 import io.freshpipe.server.network.PauseGuard;
 import io.freshpipe.server.security.NodeSecurity;

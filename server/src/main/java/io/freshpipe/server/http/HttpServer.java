@@ -1,7 +1,7 @@
 package io.freshpipe.server.http;
 
 import io.freshpipe.client.FreshpipeClient;
-import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.base.runtime.HeapBudget;
 import io.freshpipe.server.gateway.GatewayClients;
 import io.freshpipe.server.gateway.NodeGateway;
 import io.freshpipe.server.gateway.RequestMemory;

@@ -1,10 +1,10 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.control.ClusterStatus;
-import io.freshpipe.core.control.EarlierClient;
-import io.freshpipe.core.pipeline.LookupCompiler;
-import io.freshpipe.core.pipeline.NamePatterns;
-import io.freshpipe.core.pipeline.PipelineException;
+import io.freshpipe.core.compute.pipeline.LookupCompiler;
+import io.freshpipe.core.compute.pipeline.NamePatterns;
+import io.freshpipe.core.compute.pipeline.PipelineException;
+import io.freshpipe.core.metadata.report.ClusterStatus;
+import io.freshpipe.core.metadata.report.EarlierClient;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.server.gateway.NodeGateway;

@@ -1,8 +1,8 @@
 package io.freshpipe.server.http;
 
 import io.freshpipe.client.FreshpipeClient;
-import io.freshpipe.core.control.ClusterStatus;
-import io.freshpipe.core.freshness.SourceWatermarks;
+import io.freshpipe.core.base.freshness.SourceWatermarks;
+import io.freshpipe.core.metadata.report.ClusterStatus;
 import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.server.gateway.GatewayClients;

@@ -1,15 +1,15 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.control.BlockedProducer;
-import io.freshpipe.core.control.NodeReport;
-import io.freshpipe.core.freshness.FreshnessBudget;
-import io.freshpipe.core.freshness.SourceWatermarks;
+import io.freshpipe.core.base.freshness.FreshnessBudget;
+import io.freshpipe.core.base.freshness.SourceWatermarks;
+import io.freshpipe.core.consensus.raft.TransferReason;
+import io.freshpipe.core.log.write.HotKeyTracker;
+import io.freshpipe.core.log.write.IngestStatistics;
+import io.freshpipe.core.metadata.report.BlockedProducer;
+import io.freshpipe.core.metadata.report.NodeReport;
+import io.freshpipe.core.metadata.topic.TopicReaderStatus;
 import io.freshpipe.core.node.NodeMetrics;
-import io.freshpipe.core.partition.HotKeyTracker;
-import io.freshpipe.core.partition.IngestStatistics;
-import io.freshpipe.core.raft.TransferReason;
-import io.freshpipe.core.rowstore.RowStoreManager;
-import io.freshpipe.core.topic.TopicReaderStatus;
+import io.freshpipe.core.storage.rowstore.RowStoreManager;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.RekeyProgress;
 import io.freshpipe.protocol.catalog.StreamSchema;

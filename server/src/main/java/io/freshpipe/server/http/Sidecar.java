@@ -2,9 +2,9 @@ package io.freshpipe.server.http;
 
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.Session;
-import io.freshpipe.core.control.BlockedProducer;
-import io.freshpipe.core.control.ReadCounts;
-import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.base.runtime.HeapBudget;
+import io.freshpipe.core.metadata.report.BlockedProducer;
+import io.freshpipe.core.metadata.report.ReadCounts;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.server.gateway.DataGateway;
 import io.freshpipe.server.gateway.GatewayClients;

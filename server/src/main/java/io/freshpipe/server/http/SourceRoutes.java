@@ -1,8 +1,8 @@
 package io.freshpipe.server.http;
 
 import io.freshpipe.client.FreshpipeClient;
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.freshness.SourceWatermarks;
+import io.freshpipe.core.base.freshness.SourceWatermarks;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.Barrier;

@@ -1,11 +1,11 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.control.BlockedProducer;
-import io.freshpipe.core.control.ClusterStatus;
-import io.freshpipe.core.control.MaintenanceJob;
-import io.freshpipe.core.control.NodeActivity;
-import io.freshpipe.core.control.NodeHealth;
-import io.freshpipe.core.freshness.SourceWatermarks;
+import io.freshpipe.core.base.freshness.SourceWatermarks;
+import io.freshpipe.core.metadata.cluster.MaintenanceJob;
+import io.freshpipe.core.metadata.report.BlockedProducer;
+import io.freshpipe.core.metadata.report.ClusterStatus;
+import io.freshpipe.core.metadata.report.NodeActivity;
+import io.freshpipe.core.metadata.report.NodeHealth;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.RekeyProgress;
 import io.freshpipe.protocol.catalog.StreamSchema;

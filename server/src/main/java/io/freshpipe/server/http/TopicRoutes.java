@@ -1,13 +1,13 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.AdminResult;
-import io.freshpipe.core.control.ClusterStatus;
-import io.freshpipe.core.pipeline.PipelineException;
-import io.freshpipe.core.pipeline.TopicCompiler;
-import io.freshpipe.core.topic.TopicCommand;
-import io.freshpipe.core.topic.TopicKey;
-import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.core.compute.pipeline.PipelineException;
+import io.freshpipe.core.compute.pipeline.TopicCompiler;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
+import io.freshpipe.core.metadata.cluster.AdminResult;
+import io.freshpipe.core.metadata.report.ClusterStatus;
+import io.freshpipe.core.metadata.topic.TopicCommand;
+import io.freshpipe.core.metadata.topic.TopicKey;
+import io.freshpipe.core.metadata.topic.TopicState;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.PostBackupChanges;
 import io.freshpipe.protocol.catalog.StreamSchema;

@@ -1,8 +1,8 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.control.ClusterStatus;
-import io.freshpipe.core.control.NodeHealth;
-import io.freshpipe.core.topic.TopicReaderStatus;
+import io.freshpipe.core.metadata.report.ClusterStatus;
+import io.freshpipe.core.metadata.report.NodeHealth;
+import io.freshpipe.core.metadata.topic.TopicReaderStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

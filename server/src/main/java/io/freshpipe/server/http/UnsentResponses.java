@@ -1,6 +1,6 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.base.runtime.HeapBudget;
 import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.Comparator;

@@ -1,7 +1,7 @@
 package io.freshpipe.server.http;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.freshpipe.core.control.BlockedProducer;
+import io.freshpipe.core.metadata.report.BlockedProducer;
 import io.freshpipe.server.gateway.DataGateway;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -1,6 +1,6 @@
 package io.freshpipe.server.kafka;
 
-import io.freshpipe.core.erasure.InvalidRecordEraser;
+import io.freshpipe.core.base.erasure.InvalidRecordEraser;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.rejected.RejectedRecord;

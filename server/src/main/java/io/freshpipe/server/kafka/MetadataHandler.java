@@ -1,9 +1,9 @@
 package io.freshpipe.server.kafka;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.control.NodeEntry;
-import io.freshpipe.core.control.NodeState;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
+import io.freshpipe.core.metadata.cluster.NodeEntry;
+import io.freshpipe.core.metadata.cluster.NodeState;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.ArrayList;

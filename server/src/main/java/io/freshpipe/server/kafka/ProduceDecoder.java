@@ -3,7 +3,7 @@ package io.freshpipe.server.kafka;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.LookupValues;
-import io.freshpipe.core.topic.TopicKey;
+import io.freshpipe.core.metadata.topic.TopicKey;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.protocol.rejected.RejectedRecord;

@@ -1,7 +1,7 @@
 package io.freshpipe.server.network;
 
-import io.freshpipe.core.control.EarlierClient;
-import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.base.runtime.HeapBudget;
+import io.freshpipe.core.metadata.report.EarlierClient;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;

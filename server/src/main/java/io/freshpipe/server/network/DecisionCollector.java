@@ -1,7 +1,7 @@
 package io.freshpipe.server.network;
 
-import io.freshpipe.core.runtime.DecisionMetrics;
-import io.freshpipe.core.runtime.DecisionMetrics.Wait;
+import io.freshpipe.core.base.runtime.DecisionMetrics;
+import io.freshpipe.core.base.runtime.DecisionMetrics.Wait;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;

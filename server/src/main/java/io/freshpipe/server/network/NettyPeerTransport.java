@@ -1,7 +1,7 @@
 package io.freshpipe.server.network;
 
-import io.freshpipe.core.runtime.PeerTransport;
-import io.freshpipe.core.runtime.ReplicationCallback;
+import io.freshpipe.core.base.runtime.PeerTransport;
+import io.freshpipe.core.base.runtime.ReplicationCallback;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;

@@ -1,7 +1,7 @@
 package io.freshpipe.server.network;
 
-import io.freshpipe.core.runtime.NodeClock;
-import io.freshpipe.core.runtime.ReplicationCallback;
+import io.freshpipe.core.base.runtime.NodeClock;
+import io.freshpipe.core.base.runtime.ReplicationCallback;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;

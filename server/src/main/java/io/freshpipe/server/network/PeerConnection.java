@@ -1,6 +1,6 @@
 package io.freshpipe.server.network;
 
-import io.freshpipe.core.transport.PeerIdentity;
+import io.freshpipe.core.consensus.transport.PeerIdentity;
 import io.freshpipe.protocol.MalformedDataException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;

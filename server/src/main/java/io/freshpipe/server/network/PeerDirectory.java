@@ -1,7 +1,7 @@
 package io.freshpipe.server.network;
 
-import io.freshpipe.core.transport.PeerAdmission;
-import io.freshpipe.core.transport.PeerIdentity;
+import io.freshpipe.core.consensus.transport.PeerAdmission;
+import io.freshpipe.core.consensus.transport.PeerIdentity;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.server.security.TransportSecurity;

@@ -1,7 +1,7 @@
 package io.freshpipe.server.network;
 
-import io.freshpipe.core.runtime.ShardId;
-import io.freshpipe.core.transport.PeerIdentity;
+import io.freshpipe.core.base.runtime.ShardId;
+import io.freshpipe.core.consensus.transport.PeerIdentity;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;

@@ -1,7 +1,7 @@
 package io.freshpipe.server.network;
 
-import io.freshpipe.core.control.ControlPlane;
-import io.freshpipe.core.transport.PeerIdentity;
+import io.freshpipe.core.consensus.transport.PeerIdentity;
+import io.freshpipe.core.controller.ControlPlane;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ConnectTimeoutException;

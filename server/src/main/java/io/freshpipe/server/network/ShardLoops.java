@@ -1,9 +1,9 @@
 package io.freshpipe.server.network;
 
+import io.freshpipe.core.base.runtime.NodeClock;
+import io.freshpipe.core.base.runtime.ShardId;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.Shard;
-import io.freshpipe.core.runtime.NodeClock;
-import io.freshpipe.core.runtime.ShardId;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.server.process.FatalErrors;

@@ -1,7 +1,7 @@
 package io.freshpipe.server.network;
 
-import io.freshpipe.core.runtime.FileStore;
-import io.freshpipe.core.runtime.RemoteFiles;
+import io.freshpipe.core.base.runtime.FileStore;
+import io.freshpipe.core.base.runtime.RemoteFiles;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.server.network.FileConnection.RemoteFailure;

@@ -1,7 +1,7 @@
 package io.freshpipe.server.network;
 
-import io.freshpipe.core.runtime.HeapBudget;
-import io.freshpipe.core.runtime.HeapShare;
+import io.freshpipe.core.base.runtime.HeapBudget;
+import io.freshpipe.core.base.runtime.HeapShare;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request;
 import java.util.concurrent.atomic.AtomicInteger;

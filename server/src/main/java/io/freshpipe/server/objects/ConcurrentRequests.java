@@ -1,6 +1,6 @@
 package io.freshpipe.server.objects;
 
-import io.freshpipe.core.backup.RequestRunner;
+import io.freshpipe.core.operations.backup.RequestRunner;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -2,10 +2,10 @@ package io.freshpipe.server.objects;
 
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.HistoryScan;
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.objects.ErasureOwners;
-import io.freshpipe.core.objects.StoredErasures;
-import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.base.runtime.ObjectStore;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
+import io.freshpipe.core.storage.objects.ErasureOwners;
+import io.freshpipe.core.storage.objects.StoredErasures;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.Erasure;

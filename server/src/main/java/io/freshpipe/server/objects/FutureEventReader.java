@@ -2,7 +2,7 @@ package io.freshpipe.server.objects;
 
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.HistoryScan;
-import io.freshpipe.core.control.ErasureCommand;
+import io.freshpipe.core.controller.ErasureCommand;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.Catalog;

@@ -1,11 +1,11 @@
 package io.freshpipe.server.objects;
 
-import io.freshpipe.core.backup.StoredInvalidRecords;
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.rejected.RejectedCommand;
-import io.freshpipe.core.rejected.RejectedResult;
-import io.freshpipe.core.rejected.RejectedStore;
-import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.base.runtime.ObjectStore;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
+import io.freshpipe.core.operations.backup.StoredInvalidRecords;
+import io.freshpipe.core.operations.rejected.RejectedCommand;
+import io.freshpipe.core.operations.rejected.RejectedResult;
+import io.freshpipe.core.operations.rejected.RejectedStore;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.rejected.RejectedEntry;
 import java.io.IOException;

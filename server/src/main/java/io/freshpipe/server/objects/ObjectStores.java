@@ -1,7 +1,7 @@
 package io.freshpipe.server.objects;
 
-import io.freshpipe.core.backup.BackupRepository;
-import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.base.runtime.ObjectStore;
+import io.freshpipe.core.operations.backup.BackupRepository;
 import io.freshpipe.server.config.ConfigException;
 import io.freshpipe.server.config.ObjectStoreConfig;
 import io.freshpipe.server.disk.DirectoryStore;

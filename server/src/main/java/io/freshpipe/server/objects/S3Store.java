@@ -1,7 +1,7 @@
 package io.freshpipe.server.objects;
 
-import io.freshpipe.core.runtime.FileStore;
-import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.base.runtime.FileStore;
+import io.freshpipe.core.base.runtime.ObjectStore;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.server.config.ObjectStoreConfig;
 import java.io.ByteArrayInputStream;

@@ -1,7 +1,7 @@
 package io.freshpipe.server.process;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.base.runtime.NodeClock;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.freshpipe.server.process;
 
-import io.freshpipe.core.admission.BackgroundScheduler;
-import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.base.admission.BackgroundScheduler;
+import io.freshpipe.core.base.runtime.WorkClass;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;

@@ -2,8 +2,8 @@ package io.freshpipe.server.scan;
 
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.HistoryScan;
-import io.freshpipe.core.expression.RowKeys;
-import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.compute.expression.RowKeys;
+import io.freshpipe.core.compute.feature.ViewProgram;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;

@@ -1,6 +1,6 @@
 package io.freshpipe.server.security;
 
-import io.freshpipe.core.pipeline.NamePatterns;
+import io.freshpipe.core.compute.pipeline.NamePatterns;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;

@@ -1,6 +1,6 @@
 package io.freshpipe.server.security;
 
-import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.base.runtime.FileStore;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashSet;

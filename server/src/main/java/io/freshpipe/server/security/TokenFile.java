@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import io.freshpipe.core.pipeline.NamePatterns;
+import io.freshpipe.core.compute.pipeline.NamePatterns;
 import io.freshpipe.server.config.ConfigException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

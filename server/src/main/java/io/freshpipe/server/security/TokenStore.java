@@ -1,6 +1,6 @@
 package io.freshpipe.server.security;
 
-import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.base.runtime.FileStore;
 import io.freshpipe.server.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.freshpipe.server.topic;
 
 import io.freshpipe.client.routing.ReceivedBarrier;
-import io.freshpipe.core.topic.TopicPosition;
+import io.freshpipe.core.metadata.topic.TopicPosition;
 import io.freshpipe.server.topic.EndOffsetProber.EndOffsets;
 import java.util.ArrayDeque;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.freshpipe.server.topic;
 
-import io.freshpipe.core.topic.TopicState.LoadRange;
+import io.freshpipe.core.metadata.topic.TopicState.LoadRange;
 import io.freshpipe.protocol.message.SourcePart;
 import io.freshpipe.server.topic.Brokers.Leader;
 import io.freshpipe.server.topic.Brokers.View;

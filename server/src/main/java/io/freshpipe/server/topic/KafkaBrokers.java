@@ -1,6 +1,6 @@
 package io.freshpipe.server.topic;
 
-import io.freshpipe.core.topic.TopicState.LoadRange;
+import io.freshpipe.core.metadata.topic.TopicState.LoadRange;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,6 +1,6 @@
 package io.freshpipe.server.topic;
 
-import io.freshpipe.core.topic.TopicPosition;
+import io.freshpipe.core.metadata.topic.TopicPosition;
 import io.freshpipe.server.config.KafkaClusterConfig;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.freshpipe.server.topic;
 
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.routing.ReceivedBarrier;
-import io.freshpipe.core.topic.TopicPosition;
+import io.freshpipe.core.metadata.topic.TopicPosition;
 
 /**
  * One key's copy of a Kafka record, or an invalid record.

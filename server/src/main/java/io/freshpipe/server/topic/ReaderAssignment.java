@@ -1,8 +1,8 @@
 package io.freshpipe.server.topic;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.raft.ZoneLayout;
+import io.freshpipe.core.consensus.raft.ZoneLayout;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.SourcePart;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.freshpipe.server.topic;
 
-import io.freshpipe.core.topic.TopicCommand;
-import io.freshpipe.core.topic.TopicKey;
-import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.core.metadata.topic.TopicCommand;
+import io.freshpipe.core.metadata.topic.TopicKey;
+import io.freshpipe.core.metadata.topic.TopicState;
 import io.freshpipe.protocol.catalog.StreamTopic;
 import io.freshpipe.protocol.message.SourcePart;
 import java.util.Optional;

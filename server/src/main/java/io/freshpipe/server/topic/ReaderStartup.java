@@ -1,10 +1,10 @@
 package io.freshpipe.server.topic;
 
-import io.freshpipe.core.topic.RestoredTopicHold;
-import io.freshpipe.core.topic.TopicCommand;
-import io.freshpipe.core.topic.TopicPosition;
-import io.freshpipe.core.topic.TopicState;
-import io.freshpipe.core.topic.TopicState.LoadRange;
+import io.freshpipe.core.metadata.topic.RestoredTopicHold;
+import io.freshpipe.core.metadata.topic.TopicCommand;
+import io.freshpipe.core.metadata.topic.TopicPosition;
+import io.freshpipe.core.metadata.topic.TopicState;
+import io.freshpipe.core.metadata.topic.TopicState.LoadRange;
 import io.freshpipe.protocol.catalog.PostBackupChanges;
 import io.freshpipe.protocol.catalog.StreamTopic;
 import java.util.HashMap;

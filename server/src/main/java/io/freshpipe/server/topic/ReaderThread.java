@@ -1,8 +1,8 @@
 package io.freshpipe.server.topic;
 
-import io.freshpipe.core.topic.TopicKey;
-import io.freshpipe.core.topic.TopicReaderStatus;
-import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.core.metadata.topic.TopicKey;
+import io.freshpipe.core.metadata.topic.TopicReaderStatus;
+import io.freshpipe.core.metadata.topic.TopicState;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.SourcePart;
 import io.freshpipe.server.config.ConfigException;

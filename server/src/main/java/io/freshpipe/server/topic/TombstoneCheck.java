@@ -1,6 +1,6 @@
 package io.freshpipe.server.topic;
 
-import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.core.metadata.topic.TopicState;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;

@@ -1,6 +1,6 @@
 package io.freshpipe.server.topic;
 
-import io.freshpipe.core.topic.TopicPosition;
+import io.freshpipe.core.metadata.topic.TopicPosition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,13 +1,13 @@
 package io.freshpipe.server.topic;
 
 import io.freshpipe.client.FreshpipeClient;
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.freshness.SourceWatermarks;
+import io.freshpipe.core.base.freshness.SourceWatermarks;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
+import io.freshpipe.core.metadata.topic.TopicCommand;
+import io.freshpipe.core.metadata.topic.TopicKey;
+import io.freshpipe.core.metadata.topic.TopicState;
 import io.freshpipe.core.node.Node;
-import io.freshpipe.core.topic.TopicCommand;
-import io.freshpipe.core.topic.TopicKey;
-import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.SourcePart;
 import io.freshpipe.server.config.KafkaClusterConfig;

@@ -5,7 +5,7 @@ import io.freshpipe.client.LookupValues;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.client.routing.ReceivedBarrier;
-import io.freshpipe.core.topic.TopicPosition;
+import io.freshpipe.core.metadata.topic.TopicPosition;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,14 +1,14 @@
 package io.freshpipe.server.warmup;
 
 import io.freshpipe.client.FreshpipeClient;
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.AdminResult;
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.control.InitialMetadata;
-import io.freshpipe.core.control.NodeInfo;
-import io.freshpipe.core.control.Placement;
-import io.freshpipe.core.pipeline.PipelineFormatter;
-import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.base.runtime.NodeClock;
+import io.freshpipe.core.compute.pipeline.PipelineFormatter;
+import io.freshpipe.core.controller.InitialMetadata;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
+import io.freshpipe.core.metadata.cluster.AdminResult;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
+import io.freshpipe.core.metadata.cluster.NodeInfo;
+import io.freshpipe.core.metadata.cluster.Placement;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamTopic;
 import io.freshpipe.protocol.message.NodeAddress;

@@ -1,7 +1,7 @@
 package io.freshpipe.server.warmup;
 
-import io.freshpipe.core.runtime.FileStore;
-import io.freshpipe.core.runtime.WalDevice;
+import io.freshpipe.core.base.runtime.FileStore;
+import io.freshpipe.core.base.runtime.WalDevice;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;

@@ -1,8 +1,8 @@
 package io.freshpipe.server.warmup;
 
 import io.freshpipe.client.FreshpipeClient;
-import io.freshpipe.core.control.AdminResult;
-import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.base.runtime.NodeClock;
+import io.freshpipe.core.metadata.cluster.AdminResult;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.server.security.NodeSecurity;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package io.freshpipe.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshpipe.core.admission.AdmissionPolicy;
+import io.freshpipe.core.base.admission.AdmissionPolicy;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Files;

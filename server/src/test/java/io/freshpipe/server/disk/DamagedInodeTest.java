@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshpipe.core.runtime.FileStore.FileInfo;
-import io.freshpipe.core.runtime.UnreadableFileException;
+import io.freshpipe.core.base.runtime.FileStore.FileInfo;
+import io.freshpipe.core.base.runtime.UnreadableFileException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.freshpipe.core.rowstore.BaseDirectory;
-import io.freshpipe.core.runtime.FileStore;
-import io.freshpipe.core.runtime.FileStore.FileInfo;
-import io.freshpipe.core.view.OfflineBases;
+import io.freshpipe.core.base.runtime.FileStore;
+import io.freshpipe.core.base.runtime.FileStore.FileInfo;
+import io.freshpipe.core.serving.view.OfflineBases;
+import io.freshpipe.core.storage.rowstore.BaseDirectory;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.reflect.Proxy;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.sun.net.httpserver.HttpServer;
 import io.freshpipe.client.EncodedEvent;
-import io.freshpipe.core.pipeline.PipelineCompiler;
+import io.freshpipe.core.compute.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.server.config.KafkaClusterConfig;

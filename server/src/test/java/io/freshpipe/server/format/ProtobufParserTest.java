@@ -11,7 +11,7 @@ import com.google.protobuf.Timestamp;
 import com.google.protobuf.Value;
 import com.google.type.Money;
 import io.freshpipe.client.InputMapping;
-import io.freshpipe.core.pipeline.PipelineCompiler;
+import io.freshpipe.core.compute.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.record.InputRules;

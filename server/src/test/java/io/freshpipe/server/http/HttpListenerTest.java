@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.freshpipe.client.FreshpipeException;
-import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.base.runtime.HeapBudget;
 import io.freshpipe.server.http.RawConnection.Reply;
 import io.freshpipe.server.network.Sockets;
 import io.freshpipe.server.security.NodeSecurity;

@@ -2,7 +2,7 @@ package io.freshpipe.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.pipeline.NamePatterns;
+import io.freshpipe.core.compute.pipeline.NamePatterns;
 import io.freshpipe.server.gateway.GatewayClients;
 import io.freshpipe.server.security.Authenticator;
 import io.freshpipe.server.security.ByteMutator;

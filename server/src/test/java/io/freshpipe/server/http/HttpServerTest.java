@@ -2,8 +2,8 @@ package io.freshpipe.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
+import io.freshpipe.core.metadata.cluster.AdminResult;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.protocol.message.Stage;
 import io.freshpipe.server.gateway.GatewayClients;

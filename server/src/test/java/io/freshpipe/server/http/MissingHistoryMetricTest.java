@@ -2,11 +2,11 @@ package io.freshpipe.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.NodeActivity;
-import io.freshpipe.core.control.NodeHealth;
-import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.metadata.report.NodeActivity;
+import io.freshpipe.core.metadata.report.NodeHealth;
+import io.freshpipe.core.metadata.report.NodeReport;
 import io.freshpipe.core.node.NodeMetrics;
-import io.freshpipe.core.rowstore.RowStoreManager;
+import io.freshpipe.core.storage.rowstore.RowStoreManager;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.util.List;

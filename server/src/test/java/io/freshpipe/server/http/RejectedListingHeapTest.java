@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.freshpipe.client.FreshpipeClient;
-import io.freshpipe.core.rejected.RejectedResult;
-import io.freshpipe.core.rejected.RejectedStore;
-import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.base.runtime.HeapBudget;
+import io.freshpipe.core.operations.rejected.RejectedResult;
+import io.freshpipe.core.operations.rejected.RejectedStore;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;

@@ -2,8 +2,8 @@ package io.freshpipe.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.runtime.HeapBudget;
-import io.freshpipe.core.runtime.HeapShare;
+import io.freshpipe.core.base.runtime.HeapBudget;
+import io.freshpipe.core.base.runtime.HeapShare;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;

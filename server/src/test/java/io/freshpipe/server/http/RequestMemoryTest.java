@@ -3,8 +3,8 @@ package io.freshpipe.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshpipe.core.runtime.HeapBudget;
-import io.freshpipe.core.runtime.HeapShare;
+import io.freshpipe.core.base.runtime.HeapBudget;
+import io.freshpipe.core.base.runtime.HeapShare;
 import io.freshpipe.server.gateway.RequestMemory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

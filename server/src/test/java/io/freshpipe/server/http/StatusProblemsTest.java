@@ -2,14 +2,14 @@ package io.freshpipe.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.ClusterStatus;
-import io.freshpipe.core.control.NodeActivity;
-import io.freshpipe.core.control.NodeHealth;
-import io.freshpipe.core.control.NodeInfo;
-import io.freshpipe.core.control.NodeState;
-import io.freshpipe.core.control.ReadCounts;
-import io.freshpipe.core.freshness.SourceWatermarks;
-import io.freshpipe.core.split.PartitionSplit;
+import io.freshpipe.core.base.freshness.SourceWatermarks;
+import io.freshpipe.core.base.split.PartitionSplit;
+import io.freshpipe.core.metadata.cluster.NodeInfo;
+import io.freshpipe.core.metadata.cluster.NodeState;
+import io.freshpipe.core.metadata.report.ClusterStatus;
+import io.freshpipe.core.metadata.report.NodeActivity;
+import io.freshpipe.core.metadata.report.NodeHealth;
+import io.freshpipe.core.metadata.report.ReadCounts;
 import io.freshpipe.protocol.catalog.PostBackupChanges;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.NodeAddress;

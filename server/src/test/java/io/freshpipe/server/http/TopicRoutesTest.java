@@ -2,14 +2,14 @@ package io.freshpipe.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.control.ClusterStatus;
-import io.freshpipe.core.control.TopicStoreService;
-import io.freshpipe.core.pipeline.PipelineCompiler;
-import io.freshpipe.core.topic.LaterTopics;
-import io.freshpipe.core.topic.TopicCommand;
-import io.freshpipe.core.topic.TopicKey;
-import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.core.compute.pipeline.PipelineCompiler;
+import io.freshpipe.core.controller.TopicStoreService;
+import io.freshpipe.core.metadata.cluster.AdminCommand;
+import io.freshpipe.core.metadata.report.ClusterStatus;
+import io.freshpipe.core.metadata.topic.LaterTopics;
+import io.freshpipe.core.metadata.topic.TopicCommand;
+import io.freshpipe.core.metadata.topic.TopicKey;
+import io.freshpipe.core.metadata.topic.TopicState;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;

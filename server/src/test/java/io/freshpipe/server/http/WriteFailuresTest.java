@@ -2,7 +2,7 @@ package io.freshpipe.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.BlockedProducer;
+import io.freshpipe.core.metadata.report.BlockedProducer;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 

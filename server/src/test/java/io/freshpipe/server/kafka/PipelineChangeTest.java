@@ -6,8 +6,8 @@ import static io.freshpipe.server.kafka.TestRequests.createRequest;
 import static io.freshpipe.server.kafka.TestRequests.createSequencedBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.BlockedProducer;
-import io.freshpipe.core.pipeline.PipelineCompiler;
+import io.freshpipe.core.compute.pipeline.PipelineCompiler;
+import io.freshpipe.core.metadata.report.BlockedProducer;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.LegacyOrder;

@@ -4,7 +4,7 @@ import static io.freshpipe.server.network.PeerNetworkingTest.readFrame;
 import static io.freshpipe.server.network.PeerNetworkingTest.writeFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.base.runtime.HeapBudget;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;

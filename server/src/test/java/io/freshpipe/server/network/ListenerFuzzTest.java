@@ -5,7 +5,7 @@ import static io.freshpipe.server.network.PeerNetworkingTest.writeFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.base.runtime.FileStore;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.Handshake;

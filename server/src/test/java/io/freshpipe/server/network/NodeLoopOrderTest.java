@@ -2,8 +2,8 @@ package io.freshpipe.server.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.runtime.NodeClock;
-import io.freshpipe.core.runtime.ReplicationCallback;
+import io.freshpipe.core.base.runtime.NodeClock;
+import io.freshpipe.core.base.runtime.ReplicationCallback;
 import io.freshpipe.protocol.message.Request;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;

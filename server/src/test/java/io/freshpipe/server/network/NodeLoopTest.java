@@ -2,7 +2,7 @@ package io.freshpipe.server.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.base.runtime.NodeClock;
 import io.netty.channel.embedded.EmbeddedChannel;
 import org.junit.jupiter.api.Test;
 

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
-import io.freshpipe.core.transport.PeerAdmission;
-import io.freshpipe.core.transport.PeerIdentity;
+import io.freshpipe.core.consensus.transport.PeerAdmission;
+import io.freshpipe.core.consensus.transport.PeerIdentity;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.freshpipe.server.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.base.runtime.FileStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;

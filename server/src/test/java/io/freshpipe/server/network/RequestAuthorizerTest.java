@@ -2,7 +2,7 @@ package io.freshpipe.server.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.pipeline.NamePatterns;
+import io.freshpipe.core.compute.pipeline.NamePatterns;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.ReadEvent;

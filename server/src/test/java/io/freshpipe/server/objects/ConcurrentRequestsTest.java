@@ -3,7 +3,7 @@ package io.freshpipe.server.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.base.runtime.ObjectStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

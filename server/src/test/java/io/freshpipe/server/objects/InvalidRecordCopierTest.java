@@ -2,14 +2,14 @@ package io.freshpipe.server.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.control.InitialMetadata;
-import io.freshpipe.core.control.NodeRole;
-import io.freshpipe.core.objects.ClusterKey;
-import io.freshpipe.core.pipeline.PipelineCompiler;
-import io.freshpipe.core.rejected.RejectedCommand;
-import io.freshpipe.core.rejected.RejectedStore;
-import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.base.runtime.ObjectStore;
+import io.freshpipe.core.compute.pipeline.PipelineCompiler;
+import io.freshpipe.core.controller.InitialMetadata;
+import io.freshpipe.core.metadata.cluster.ClusterMetadata;
+import io.freshpipe.core.metadata.cluster.NodeRole;
+import io.freshpipe.core.operations.rejected.RejectedCommand;
+import io.freshpipe.core.operations.rejected.RejectedStore;
+import io.freshpipe.core.storage.objects.ClusterKey;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.rejected.RejectedEntry;
 import io.freshpipe.protocol.rejected.RejectedRecord;

@@ -7,9 +7,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import io.freshpipe.core.objects.IdentifiedStore;
-import io.freshpipe.core.runtime.FileStore;
-import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.base.runtime.FileStore;
+import io.freshpipe.core.base.runtime.ObjectStore;
+import io.freshpipe.core.storage.objects.IdentifiedStore;
 import io.freshpipe.server.config.ObjectStoreConfig;
 import java.io.IOException;
 import java.net.InetAddress;

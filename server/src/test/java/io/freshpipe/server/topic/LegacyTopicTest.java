@@ -3,7 +3,7 @@ package io.freshpipe.server.topic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshpipe.core.topic.TopicPosition;
+import io.freshpipe.core.metadata.topic.TopicPosition;
 import io.freshpipe.server.config.KafkaClusterConfig;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;

@@ -2,10 +2,10 @@ package io.freshpipe.server.topic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.pipeline.PipelineCompiler;
-import io.freshpipe.core.topic.LaterTopics;
-import io.freshpipe.core.topic.TopicCommand;
-import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.core.compute.pipeline.PipelineCompiler;
+import io.freshpipe.core.metadata.topic.LaterTopics;
+import io.freshpipe.core.metadata.topic.TopicCommand;
+import io.freshpipe.core.metadata.topic.TopicState;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamTopic;
 import io.freshpipe.protocol.message.SourcePart;

@@ -1,7 +1,7 @@
 package io.freshpipe.server.topic;
 
-import io.freshpipe.core.topic.TopicPosition;
-import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.core.metadata.topic.TopicPosition;
+import io.freshpipe.core.metadata.topic.TopicState;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -3,8 +3,8 @@ package io.freshpipe.server.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.freshpipe.core.pipeline.PipelineCompiler;
-import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.base.runtime.NodeClock;
+import io.freshpipe.core.compute.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.server.process.SystemClock;
 import io.freshpipe.server.security.NodeSecurity;

@@ -1,8 +1,0 @@
-package io.freshpipe.core.control;
-
-/**
- * The committed result of an admin command. A resent command gets it instead of running again.
- *
- * @param version the metadata version that the command produced
- */
-public record CommandOutcome(long commandId, long version, AdminResult result) {}

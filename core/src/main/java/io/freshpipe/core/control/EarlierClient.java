@@ -1,4 +1,0 @@
-package io.freshpipe.core.control;
-
-/** A connected Java client from before release 0.5.0, which cannot make lookups. */
-public record EarlierClient(String tokenName, String address) {}

@@ -1,8 +1,0 @@
-package io.freshpipe.core.history;
-
-import java.io.IOException;
-
-/** A task that must not wait for the object store needs the records of a stub. */
-final class StoreRequiredException extends IOException {
-  private static final long serialVersionUID = 1;
-}

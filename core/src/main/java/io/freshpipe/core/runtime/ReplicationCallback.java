@@ -1,4 +1,0 @@
-package io.freshpipe.core.runtime;
-
-/** A callback on which commits wait. An event loop that is behind runs it before other work. */
-public interface ReplicationCallback extends Runnable {}
