@@ -91,7 +91,7 @@ The only removed one, `session-read-flushes`, went with its code; its successor 
 ## After 8f7b1f75
 
 A third review (a model) that wrote none of the changes read the changed lines of 84 files of tests, checkers and workloads, and the 60 changed mutations. No mutation was removed.
-It ran 31 mutations: those whose patch or test changed in substance, and those of a backfill's lookup and admission. Each was detected.
+It ran all of those, and the mutations of a backfill's lookup and admission. All were detected but `cut-link-defers-preferred-leader`, which survived at 8f7b1f75 too. A new case of `CutLeaderLinkTest` detects it.
 
 ### Weaker, and restored
 

@@ -87,6 +87,23 @@ class CutLeaderLinkTest {
     assertThat(test.timeline.runUntil(() -> group.getLeaderId() == 1, 5 * SECOND)).isTrue();
   }
 
+  /** Node 1 was not leading when its link was cut, so it has recorded no unreached voter. */
+  @Test
+  void takeoverDefersTheTransferToAPreferredLeaderThatWasCutOff() {
+    test.cluster.findProcess(1).pause();
+    test.waitUntil(() -> group.getLeaderId() > 1);
+    int cutLeaderId = group.getLeaderId();
+    int otherId = cutLeaderId == 2 ? 3 : 2;
+    test.cutLinks(List.of(1), List.of(cutLeaderId));
+    test.cluster.findProcess(1).resume();
+    test.waitUntil(() -> group.getLeaderId() == otherId);
+    long takeoverTerm = group.getTerm();
+
+    test.timeline.runFor(10 * SECOND);
+
+    assertThat(group.getTerm()).isEqualTo(takeoverTerm);
+  }
+
   @Test
   void voterThatHearsNoNodeCausesNoElection() {
     test.cluster.getNetwork().cutLink(new Link(1, 3));
