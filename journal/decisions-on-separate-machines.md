@@ -120,3 +120,18 @@ Each group had four six-core generators, 1.15 times the nominal load and uncappe
 | That without the client's limit | 0.92; 8.5 (0.22) | 1.07; 7.0 (0.22) | |
 
 The hypervisor took up to 1.5 of a generator's six cores, and that varied more than the variants did. Only the `session` fallback's gain shows in every group. Pinning and the removal of the limit were not kept.
+
+### With the budget, on 100 machines
+
+Both runs had the `session` fallback and no faults, on different busy hosts. Neither is `valid`, and neither had a violation.
+
+| | c37321c7, for 150 s | dc37f430, on older processors, for 110 s |
+| --- | --- | --- |
+| Late; the floor, % | 20.6; 11.9 | 14.8; 0.79 |
+| Late at quiet generators, % | 2.65 | 12.6 |
+| Without a position, % | 21 | 30 |
+| The loop: running; waiting for a CPU; a node's stolen cores | 0.46; 0.22; 0.29 | 0.45; 0.32; 0.17 |
+| Client frames a decision | 3.9 | 4.3 |
+| Refused writes | 1.4 million, at two generators without idle CPUs | 0 |
+
+**Both are worse than the 4.08% of a6702fd5,** which had calmer hosts. With the older processors, the loop and the tunnel leave no room for this load. Whether idle priority or the `session` fallback adds to that needs a control on the same machines.

@@ -135,3 +135,23 @@ So the number of clients causes the collapse here too. In it the generator also 
 ## The question of the next run
 
 Is a 15-minute run with three faults `valid` after the cheaper reads and the longer warm-up? What do 0.4.0, and decisions with `write` and each fallback, reach on the same 100 machines?
+
+**A first attempt ended after two minutes.** A node with much steal time needed over 60 s to copy a promoted version, so the `drop` of its predecessor was deferred, and the bench gave up. It now waits.
+
+The second ran dc37f430 on new machines, with older processors. Ten nodes and eight generators were replaced for steal time beforehand, but two generators still lost 3.4 of their eight cores. It is `valid`, with no violation or refused write.
+
+| | measured | limit |
+| --- | --- | --- |
+| Late; at the only quiet generator, % | 6.99; 0.10 | The floors: 5.61; 0.047 |
+| Late in the calmest 30 s, % | 0.32 | 0.07 |
+| Decision p50; p99, ms | 15.6; 269 | The echo's: 12.1; 183 |
+| A node's cores: computing; system calls; outside the JVM; stolen; idle | 0.79; 0.18; 0.54; 0.18; 0.31 | |
+| The loop: running; waiting for a CPU | 0.39; 0.20 | [0.18](node-cpu.md) |
+| Replay; history maintenance; sealing | 0.26; 0.14; 0.06 | |
+| Disk: MB/s read; written; share of time busy | 23; 14; 10% | |
+| Second at which 50%; 90%; all nodes had replayed the device view's version 3 | 582; 680; 740 | |
+
+Those two generators had 68% of the late decisions. The card view's second replay did not finish on half of the nodes. History maintenance, which took nothing in the earlier runs, took 0.2 core for 12 minutes from the same share.
+The seeded history ended 23 minutes after midnight in UTC, so that may be a day's merge. It was not confirmed, but 0.4.0 spent 0.14 core on maintenance there too.
+
+On the busy hosts, 0.4.0 had 35% not fresh beside a floor of 6.8%, in 90 s without faults.
