@@ -134,4 +134,7 @@ Both runs had the `session` fallback and no faults, on different busy hosts. Nei
 | Client frames a decision | 3.9 | 4.3 |
 | Refused writes | 1.4 million, at two generators without idle CPUs | 0 |
 
-**Both are worse than the 4.08% of a6702fd5,** which had calmer hosts. With the older processors, the loop and the tunnel leave no room for this load. Whether idle priority or the `session` fallback adds to that needs a control on the same machines.
+**Both are worse than the 4.08% of a6702fd5,** which had calmer hosts. With the older processors, the loop and the tunnel leave no room for this load. On those machines, the default `latest` fallback was worse still: 41.7% late beside a floor of 1.4%, and 7.9% without a position. Half of the late decisions were shed by their client.
+
+**This may be a regression.** The loop waited 0.32 for a CPU in both runs, against 0.22 at d45aa419 on other machines with older processors, which had 11% late. Idle priority, slower polls and shared answer frames are new since then.
+A control of 8f7b1f75 on the same machines could not start, since three of them did not receive the build.
